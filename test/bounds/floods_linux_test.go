@@ -104,7 +104,7 @@ func stallOnLinks(f *floodRun) {
 		from.network = from.network.WithTLSOptions(func(config *tls.Config) {
 			config.Certificates, config.NextProtos = []tls.Certificate{certificate}, []string{peer.Protocol}
 		})
-		header := binary.BigEndian.AppendUint32([]byte{byte(peer.KindUpdate), 0, 0, 0, 1}, 4<<20)
+		header := binary.BigEndian.AppendUint32([]byte{byte(peer.KindStream), 0, 0, 0, 1}, 4<<20)
 		failures[index] = from.dial(f.ctx, network.HTTPS).exchange(string(header), "").err
 	})
 	requireNoError(f.t, errors.Join(failures...))

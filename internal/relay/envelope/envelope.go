@@ -105,6 +105,16 @@ func (e Envelope) GetDeliveryID(index int) api.DeliveryID {
 	return e.DeliveryIDs[index]
 }
 
+// AddRecipient appends to Recipients and, once any has an ID, to DeliveryIDs.
+func (e *Envelope) AddRecipient(recipient address.Address, id api.DeliveryID) {
+	if e.DeliveryIDs == nil && !id.IsZero() {
+		e.DeliveryIDs = make([]api.DeliveryID, len(e.Recipients), max(cap(e.Recipients), len(e.Recipients)+1))
+	}
+	if e.Recipients = append(e.Recipients, recipient); e.DeliveryIDs != nil {
+		e.DeliveryIDs = append(e.DeliveryIDs, id)
+	}
+}
+
 // HasBody reports whether the data is in Body instead of Data.
 func (e Envelope) HasBody() bool { return e.Data == nil && e.Body.ID != 0 }
 

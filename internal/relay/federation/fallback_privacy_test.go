@@ -18,7 +18,7 @@ func TestVostokRelayWithoutALinkGetsOneKeyPacketPerMessage(t *testing.T) {
 		mxdelivStatus int
 		expectedPaths string
 	}{
-		"relay that does not trust the sender": {nil, 200, "update update mxdeliv mxdeliv mxdeliv mxdeliv"},
+		"relay that does not trust the sender": {nil, 200, "update mxdeliv mxdeliv mxdeliv mxdeliv"},
 		"proxy that terminates TLS":            {&peer.NoLinkError{ProbeStatus: 400, IsVostok: true}, 200, "update mxdeliv mxdeliv mxdeliv mxdeliv"},
 		"web site":                             {&peer.NoLinkError{ProbeStatus: 404}, 404, "update mxdeliv"},
 		"failing proxy":                        {&peer.NoLinkError{ProbeStatus: 502}, 502, "update"},

@@ -3,7 +3,6 @@ package federation
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 
 	"example.org/vostok/internal/api"
@@ -34,16 +33,13 @@ func NewGapsHandler(history *uptime.History) peer.Handler {
 	}
 }
 
-// fetchGaps returns none for a relay of an earlier release.
 func (t *Transport) fetchGaps(ctx context.Context, domain string) (gaps []api.Gap, _ error) {
 	current, err := t.getRoute(ctx, domain)
 	if err != nil {
 		return nil, err
 	}
 	body, err := t.callPeer(ctx, current.host, peer.KindGaps, peer.Payload{})
-	if errors.Is(err, errUnsupported) {
-		return nil, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if len(body) > maxGapsBytes || json.Unmarshal(body, &gaps) != nil || len(gaps) > api.MaxGaps {

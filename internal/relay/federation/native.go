@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/dsn"
@@ -66,7 +65,7 @@ func (t *Transport) deliverWithMark(ctx context.Context, host string, request *o
 	}
 	header := streamHeader{
 		domain: request.Domain, stream: request.Stream, hasBacklog: request.HasBacklog || len(messages) < len(request.Messages),
-		isPing: request.IsPing, incarnation: computeIncarnation(t.options.Incarnation, t.options.History),
+		isPing: request.IsPing, knownEpoch: request.KnownEpoch, incarnation: computeIncarnation(t.options.Incarnation, t.options.History),
 		previous: request.Previous, settleVersion: request.SettleVersion, messageCount: len(messages),
 	}
 	if len(messages) > 0 {
@@ -75,7 +74,7 @@ func (t *Transport) deliverWithMark(ctx context.Context, host string, request *o
 	} else {
 		probeCount.Add(1)
 	}
-	kind, payload, err := t.encodeStreamBatch(ctx, host, request, header, byteCount)
+	kind, payload, err := t.encodeStreamBatch(ctx, request, header, byteCount)
 	if err != nil {
 		return queue.Reply{}, err
 	}
@@ -86,7 +85,7 @@ func (t *Transport) deliverWithMark(ctx context.Context, host string, request *o
 	} else if err != nil {
 		return queue.Reply{}, err
 	}
-	reply, err := decodeReply(body)
+	reply, err := decodeReply(body, request.KnownEpoch)
 	reply.MessageCount = len(messages)
 	if err != nil {
 		return queue.Reply{}, err
@@ -94,9 +93,8 @@ func (t *Transport) deliverWithMark(ctx context.Context, host string, request *o
 	return reply, nil
 }
 
-func (t *Transport) encodeStreamBatch(ctx context.Context, host string, request *outgoing, header streamHeader, sizeHint int) (peer.Kind, peer.Payload, error) {
+func (t *Transport) encodeStreamBatch(ctx context.Context, request *outgoing, header streamHeader, sizeHint int) (peer.Kind, peer.Payload, error) {
 	fields, updateSender := header.encode(sizeHint), address.UpdateSender(t.options.Domain)
-	supportsRenewals := sync.OnceValues(func() (bool, error) { return t.checkRenewalSupport(ctx, host) })
 	var sequence uint64
 	for _, queued := range request.Messages[:header.messageCount] {
 		step, content := queued.Ticket.Sequence-sequence, &queued.Envelope
@@ -113,13 +111,13 @@ func (t *Transport) encodeStreamBatch(ctx context.Context, host string, request 
 			continue
 		}
 		// A whole message is signed here too, so that it can be forwarded.
-		message, err := t.buildLinkMessage(ctx, request, queued, supportsRenewals)
+		message, err := t.buildLinkMessage(ctx, request, queued)
 		if err != nil {
 			return 0, peer.Payload{}, err
 		}
 		packed := queued.PackedRecipients
 		if queued.IsSliced {
-			packed = queue.PackRecipients(nil, envelope.Envelope{Recipients: message.recipients}, nil)
+			packed = queue.PackRecipients(nil, envelope.Envelope{Recipients: message.recipients, DeliveryIDs: queued.Unpack(request.Domain).DeliveryIDs}, nil)
 		}
 		encodeStreamMessage(fields, step, message.renewalFlags, message.from, nil, queued.RecipientCount, packed)
 		if message.body != nil {

@@ -61,10 +61,10 @@ type nativeFixture struct {
 	// deferred recipients have a full mailbox.
 	deferred   map[address.Address]bool
 	losesReply bool
-	// lacksMarks makes the receiver take only version 2.
-	lacksMarks      bool
-	maxMessageBytes int64
-	bounces         []envelope.Envelope
+	// isEarlierRelease makes the receiver refuse all frames for mail.
+	isEarlierRelease bool
+	maxMessageBytes  int64
+	bounces          []envelope.Envelope
 }
 
 func newNativeFixture(t mailboxtest.T, transport *Transport) *nativeFixture {
@@ -85,7 +85,7 @@ func newNativeFixture(t mailboxtest.T, transport *Transport) *nativeFixture {
 }
 
 func (f *nativeFixture) serveBatch(ctx context.Context, kind peer.Kind, body []byte) peer.Response {
-	if f.lacksMarks && kind > peer.KindRecords {
+	if f.isEarlierRelease {
 		return peer.Response{Status: peer.StatusUnsupported}
 	}
 	handlers := map[peer.Kind]peer.Handler{}
@@ -137,16 +137,6 @@ func (m deferringMailboxes) DeliverBatch(tx *store.Tx, messages []envelope.Envel
 	return results, err
 }
 
-// sendVersion2 sends what a relay without marks would.
-func (f *nativeFixture) sendVersion2(request batch) ([][]envelope.Result, error) {
-	request.domain = mailboxtest.Domain
-	response, err := f.transport.callPeer(context.Background(), mailboxtest.Domain, peer.KindUpdate, peer.Payload{Head: request.encode()})
-	if err != nil {
-		return nil, err
-	}
-	return decodeResults(response, request.messages)
-}
-
 func (f *nativeFixture) sendBatch(messages ...envelope.Envelope) ([][]envelope.Result, error) {
 	return deliverAll(context.Background(), f.transport, buildBatch(mailboxtest.Domain, messages...))
 }
@@ -184,19 +174,34 @@ func (f *nativeFixture) readPayloads(t mailboxtest.T, owner address.Address) (te
 	return texts
 }
 
-// The sender follows the queue's rules: it retries oldest first and drops a
-// recipient only on a result. It keeps no other state, like one that restarts.
-func TestLostRepliesAndPowerLossStoreEachSliceOfVersion2Once(t *testing.T) {
+// The sender follows the queue's rules: after a lost reply it repeats the batch, and it queues
+// deferred recipients again under a new sequence.
+func TestLostRepliesAndPowerLossStoreEachSliceOnce(t *testing.T) {
 	transport := startTransport(t, newScriptedServer())
 	rapid.Check(t, func(t *rapid.T) {
 		f := newNativeFixture(t, transport)
 		var pending []envelope.Envelope
 		var expected []string
+		var mark queue.Ticket
+		transport.setRoute(mailboxtest.Domain, route{protocol: protocolNative, expiresAt: time.Now().Add(routeLifetime)})
 		sendPending := func(count int) {
-			results, err := f.sendVersion2(batch{messages: pending[:count], hasBacklog: count < len(pending)})
+			request := buildBatch(mailboxtest.Domain, pending[:count]...)
+			request.Previous = mark
+			for _, message := range request.Messages {
+				message.Ticket.Sequence += mark.Sequence
+			}
+			reply, err := transport.Deliver(context.Background(), request)
 			if (err != nil) != f.losesReply {
 				t.Fatalf("batch returned %v", err)
+			} else if f.losesReply {
+				f.losesReply = false
+				f.SimulatePowerLoss()
+				reply, err = transport.Deliver(context.Background(), request)
 			}
+			if mark = reply.Mark; err != nil || mark != request.Messages[count-1].Ticket {
+				t.Fatalf("batch returned the mark %v and %v, expected that of its last message", mark, err)
+			}
+			results := listResults(request, reply)
 			var remaining []envelope.Envelope
 			for messageIndex, messageResults := range results {
 				var deferred []int
@@ -233,50 +238,6 @@ func TestLostRepliesAndPowerLossStoreEachSliceOfVersion2Once(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestLateBatchOfAReplacedLeaderRepeatsNothing(t *testing.T) {
-	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
-	sendReadAt := func(second int, isRetry bool, text string) error {
-		_, err := f.sendVersion2(batch{messages: []envelope.Envelope{buildSlices(text, alice)}, readAt: uint64(second), isRetry: isRetry})
-		return err
-	}
-	var expected []string
-	for index := range recentBatchCount + 2 {
-		expected = append(expected, fmt.Sprintf("%04d", index))
-		// Batches in flight overtake each other.
-		requireNoError(t, sendReadAt(10+index^1, false, expected[index]))
-	}
-	for index := range 2 {
-		if err := sendReadAt(5+index, false, expected[index]); !errors.Is(err, errNativeRefusal) {
-			t.Errorf("late batch %d returned %v, expected a refusal", index, err)
-		}
-	}
-	// These are the retries of a sender whose clock was set back.
-	if firstErr, secondErr := sendReadAt(7, true, "next"), sendReadAt(8, true, "next"); firstErr == nil || secondErr != nil {
-		t.Errorf("the retries returned %v and %v, expected a refusal and a success", firstErr, secondErr)
-	}
-	if texts := f.readPayloads(t, alice); !slices.Equal(texts, append(expected, "next")) {
-		t.Errorf("alice has %q, expected each update once", texts)
-	}
-}
-
-func TestBatchesInFlightSurviveARetryInSmallPieces(t *testing.T) {
-	const batchSize = 20
-	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
-	var messages []envelope.Envelope
-	for index := range maxVersion2Batches * batchSize {
-		messages = append(messages, buildSlices(fmt.Sprintf("%04d", index), alice))
-	}
-	// Only the last batch arrives at first, and its reply is lost.
-	pieces := append([][]envelope.Envelope{messages[len(messages)-batchSize:]}, slices.Collect(slices.Chunk(messages, 1))...)
-	for index, piece := range pieces {
-		_, err := f.sendVersion2(batch{messages: piece, hasBacklog: index < len(pieces)-1})
-		requireNoError(t, err)
-	}
-	if texts := f.readPayloads(t, alice); len(texts) != len(messages) {
-		t.Errorf("alice has %d updates, expected %d", len(texts), len(messages))
-	}
 }
 
 func TestEachMessageOfABatchIsCheckedOnItsOwn(t *testing.T) {
@@ -386,7 +347,7 @@ func TestKnownVostokRelayIsNeverSentWholeUpdates(t *testing.T) {
 		if requestCount++; requestCount != 2 {
 			return peer.Response{}, errors.New("connection refused")
 		}
-		return peer.Response{Status: peer.StatusOK, Body: encodeReply(queue.Reply{Mark: queue.Ticket{Epoch: 1, Sequence: 1}})}, nil
+		return peer.Response{Status: peer.StatusOK, Body: encodeReply(queue.Reply{Mark: queue.Ticket{Epoch: 1, Sequence: 1}}, 0)}, nil
 	})
 	_, firstErr := deliverAll(t.Context(), transport, buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
 	_, secondErr := deliverAll(t.Context(), transport, buildBatch(remoteDomain, buildSlices("text", "a@remote.test")))
@@ -422,46 +383,6 @@ func TestMissingCachedMXHostRefusesNoMail(t *testing.T) {
 	if results, err := deliverAll(t.Context(), transport, request); formatCodes(results) != "[[250]]" {
 		t.Errorf("the retry returned %v, %v, expected a delivery by the new route", results, err)
 	}
-}
-
-func TestBatchFormatIsStable(t *testing.T) {
-	message := envelope.Envelope{From: "k@a", Recipients: []address.Address{"u@b"}, Data: []byte("P"), KeyPackets: [][]byte{[]byte("K")}}
-	request := batch{domain: "b", hasBacklog: true, readAt: 7, messages: []envelope.Envelope{message}}.encode()
-	if expected := "\x02\x01b\x01\x00\x07\x01" + "\x01\x00\x00\x03k@a\x01P\x01" + "\x01u\x01K"; string(request) != expected {
-		t.Errorf("request is %q, expected %q", request, expected)
-	}
-	delivered := envelope.NewResult(250, "")
-	response := encodeResults([][]envelope.Result{{delivered}, {delivered, envelope.NewResult(550, "no")}})
-	if expected := "\x02\x02" + "\x02\xfa\x01\x00" + "\x01\xa6\x04\x02no"; string(response) != expected {
-		t.Errorf("response is %q, expected %q", response, expected)
-	}
-}
-
-func FuzzReceiver(f *testing.F) {
-	f.Add(batch{domain: mailboxtest.Domain, messages: []envelope.Envelope{
-		buildSlices("text", alice, unknown), buildChat("carol@local.test", "text", bob),
-	}}.encode())
-	fixture := newNativeFixture(f, startTransport(f, newScriptedServer()))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		response := fixture.serveBatch(t.Context(), peer.KindUpdate, body)
-		if string(response.Body) == "local error, try again later" {
-			t.Fatal("the batch caused an internal error")
-		}
-		if received, _ := decodeBatch(body); response.Status == peer.StatusOK {
-			_, err := decodeResults(response.Body, received.messages)
-			requireNoError(t, err)
-		}
-	})
-}
-
-func FuzzDecodeResults(f *testing.F) {
-	messages := []envelope.Envelope{buildSlices("", alice, bob), buildSlices("", alice)}
-	f.Add(encodeResults([][]envelope.Result{repeatResult(2, 250, ""), repeatResult(1, 550, "no")}))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		if results, err := decodeResults(body, messages); err == nil && (len(results) != 2 || len(results[0]) != 2 || len(results[1]) != 1) {
-			t.Fatalf("results are %v, expected one per recipient", results)
-		}
-	})
 }
 
 // A stock relay answers 431 to a request with more than 100 header fields.

@@ -24,6 +24,7 @@ import (
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/uptime"
 )
@@ -56,6 +57,8 @@ type ReceiverOptions struct {
 	Logger          *slog.Logger
 	LookupTXT       mailauth.LookupTXT
 	MaxMessageBytes int64
+	// FindDeliveries answers queries from one linearizable view of the mailboxes.
+	FindDeliveries func(context.Context, []api.DeliveryQuery) ([][]api.DeliveryAnswer, error)
 	// Bounces takes the notifications for senders on /mxdeliv.
 	Bounces intake.Queue
 	// Slots is that of the queue.
@@ -81,8 +84,9 @@ type ReceiverOptions struct {
 
 // Receiver accepts mail on the HTTPS port. It replies only once the mail is durable.
 type Receiver struct {
-	options        ReceiverOptions
-	backlogCommits *semaphore.Weighted
+	options                    ReceiverOptions
+	backlogCommits, queryScans *semaphore.Weighted
+	queryRate                  *ratelimit.Limiter[string]
 
 	mutex         sync.Mutex
 	requestCounts map[string]int
@@ -104,7 +108,8 @@ func NewReceiver(options ReceiverOptions) *Receiver {
 		options.HasForwardedAll = func(context.Context) bool { return false }
 	}
 	return &Receiver{
-		options: options, backlogCommits: semaphore.NewWeighted(maxBacklogCommits),
+		options: options, backlogCommits: semaphore.NewWeighted(maxBacklogCommits), queryScans: semaphore.NewWeighted(maxConcurrentScans),
+		queryRate:     ratelimit.New[string](options.Clock, queryBurst, queryPeriod),
 		requestCounts: map[string]int{}, uninformed: map[string]bool{},
 	}
 }
@@ -115,12 +120,7 @@ func (r *Receiver) Register(handle func(peer.Kind, peer.Handler)) {
 		peer.KindStream:       r.handleStream,
 		peer.KindLargeMessage: r.handleLargeMessage,
 		peer.KindForwardClaim: r.handleClaimRequest,
-		peer.KindChat: func(ctx context.Context, request peer.Request) ([]byte, error) {
-			return r.handleVersion2(ctx, request, envelope.Chat)
-		},
-		peer.KindUpdate: func(ctx context.Context, request peer.Request) ([]byte, error) {
-			return r.handleVersion2(ctx, request, envelope.Update)
-		},
+		peer.KindQuery:        r.handleQuery,
 	} {
 		handle(kind, func(ctx context.Context, request peer.Request) peer.Response {
 			body, err := r.admitRequest(ctx, request, kind == peer.KindLargeMessage || request.Length > maxBatchBytes, serve)

@@ -13,6 +13,9 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
+// maxReceivedRecipients bounds the recipients of a request to PathMXDeliv.
+const maxReceivedRecipients = 1024
+
 // ServeMXDeliv serves a POST to PathMXDeliv.
 func (r *Receiver) ServeMXDeliv(writer http.ResponseWriter, request *http.Request) {
 	if request.ContentLength < 0 {
@@ -39,8 +42,8 @@ func (r *Receiver) ServeMXDeliv(writer http.ResponseWriter, request *http.Reques
 func (r *Receiver) handleMXDeliv(request *http.Request, interrupt func()) (envelope.Result, error) {
 	message := envelope.Envelope{From: address.Address(request.Header.Get(fieldMailFrom))}
 	values := request.Header.Values(fieldMailTo)
-	if len(values) == 0 || len(values) > maxVersion2Recipients {
-		return envelope.NewResult(554, fmt.Sprintf("5.5.0 expected 1 to %d X-MAIL-TO fields", maxVersion2Recipients)), nil
+	if len(values) == 0 || len(values) > maxReceivedRecipients {
+		return envelope.NewResult(554, fmt.Sprintf("5.5.0 expected 1 to %d X-MAIL-TO fields", maxReceivedRecipients)), nil
 	}
 	for _, value := range values {
 		recipient, err := address.Parse(value)

@@ -20,7 +20,7 @@ import (
 const (
 	// tableMarks has, by sending domain and stream, the time of the last batch and the reply to it.
 	tableMarks  = store.TableFederation + 1
-	markVersion = 1
+	markVersion = 2
 
 	// noticeInterval is how often a closing relay checks whether it has forwarded everything.
 	noticeInterval, noticeTimeout = 10 * time.Second, 15 * time.Second
@@ -31,15 +31,26 @@ func buildMarkKey(sender string, stream queue.Stream) store.Key {
 	return store.NewKey(tableMarks).AppendString(sender).AppendByte(byte(stream))
 }
 
-// decodeMark returns the reply of a row, and when it was written.
-func decodeMark(value []byte) (queue.Reply, time.Time, error) {
-	row := store.NewDecoder(value, markVersion)
-	storedAt := row.ReadTime()
-	reply, err := decodeReply(row.ReadSharedBytes())
-	if err != nil {
-		return reply, storedAt, fmt.Errorf("read mark: %w", err)
+func encodeMark(reply queue.Reply, storedAt time.Time) []byte {
+	row := store.NewEncoder(markVersion).PutTime(storedAt).PutUint(reply.Mark.Epoch).PutUint(reply.Mark.Sequence).PutUint(reply.SettleVersion)
+	return putExceptions(row, reply.Exceptions).Bytes()
+}
+
+// decodeMark returns the reply of a row, and when it was written. Version 1 nests a response
+// of version 3, which has two more fields.
+func decodeMark(value []byte) (reply queue.Reply, storedAt time.Time, err error) {
+	version := store.SelectVersion(value, 1, markVersion)
+	row := store.NewDecoder(value, version)
+	if storedAt = row.ReadTime(); version == 1 {
+		row = store.NewDecoder(row.ReadSharedBytes(), 3)
 	}
-	return reply, storedAt, row.Finish()
+	if reply.Mark, reply.SettleVersion = (queue.Ticket{Epoch: row.ReadUint(), Sequence: row.ReadUint()}), row.ReadUint(); version == 1 {
+		_, _ = row.ReadUint(), row.ReadBool()
+	}
+	if reply.Exceptions, err = readExceptions(row); err != nil {
+		return queue.Reply{}, storedAt, fmt.Errorf("read mark: %w", err)
+	}
+	return reply, storedAt, nil
 }
 
 // loadMark returns the reply to the last batch of a stream and its time, or one with the zero mark.
@@ -133,6 +144,7 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 	}
 	var reply queue.Reply
 	var markedAt time.Time
+	var isStored bool
 	var err error
 	key := buildMarkKey(sender, received.stream)
 	if r.options.NoteRequest != nil {
@@ -157,9 +169,9 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 			if reply, markedAt, err = loadMark(tx, key); err != nil || reply.Mark != received.previous {
 				return err
 			}
-			reply = queue.Reply{Mark: received.getMark(), SettleVersion: received.settleVersion}
+			reply, isStored = queue.Reply{Mark: received.getMark(), SettleVersion: received.settleVersion}, true
 			reply.Exceptions, err = r.deliverMessages(tx, received, refusals)
-			tx.Set(key, store.NewEncoder(markVersion).PutTime(r.options.Clock.Now()).PutBytes(encodeReply(reply)).Bytes())
+			tx.Set(key, encodeMark(reply, r.options.Clock.Now()))
 			return err
 		})
 	}
@@ -181,7 +193,12 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 		r.options.History.ConfirmLoss(markedAt)
 	}
 	reply.Incarnation = computeIncarnation(r.options.Incarnation, r.options.History)
-	return encodeReply(reply), nil
+	// A repeat gets no position: damage may have removed mail since, and left its mark.
+	if isStored {
+		reply.Position = r.options.Store.GetPosition()
+	}
+	reply.Lineage = r.options.Store.GetLineage()
+	return encodeReply(reply, received.knownEpoch), nil
 }
 
 // deliverMessages delivers each message that has no refusals.

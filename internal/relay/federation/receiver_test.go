@@ -54,7 +54,7 @@ func TestSendersAreAskedToPingAfterAStartAndUntilTheyKnowThatAllIsForwarded(t *t
 		whileUninformed := countNotices()
 		body, err := restarted.receiveBatch(ctx, "local.test", &streamBatch{streamHeader: streamHeader{domain: mailboxtest.Domain, isPing: true}})
 		requireNoError(t, err)
-		reply, err := decodeReply(body)
+		reply, err := decodeReply(body, 0)
 		requireNoError(t, err)
 		if actual := fmt.Sprint(afterStart, whileUninformed, reply.HasForwardedAll, countNotices()); actual != "1 2 true 0" {
 			t.Errorf("the notices after the start and before the ping, its reply and the later notices are %s, expected 1 2 true 0", actual)

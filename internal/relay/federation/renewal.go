@@ -11,7 +11,6 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
-	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 )
 
@@ -20,30 +19,14 @@ const reasonRenewed = "stored only as mail from noreply@, in which form Delta Ch
 // maxKeyWait is how long a deferred forward waits for the name server of its author.
 const maxKeyWait = 30 * time.Second
 
-// buildLinkMessage returns a whole message for the native protocol. A relay of an earlier release
-// gets the original, because it would apply neither its blocks nor its deduplication to a renewed forward.
-func (t *Transport) buildLinkMessage(ctx context.Context, request *outgoing, queued queue.Message, supportsRenewals func() (bool, error)) (signedMessage, error) {
+// buildLinkMessage returns a whole message for the native protocol.
+func (t *Transport) buildLinkMessage(ctx context.Context, request *outgoing, queued queue.Message) (signedMessage, error) {
 	builder := t.selectLinkBuilder(ctx)
 	original, err := builder.buildSignedMessage(ctx, request, queued, queued.Unpack(request.Domain))
 	if err != nil {
 		return original, err
 	}
-	renewed, err := builder.renewSignature(ctx, queued, original, false)
-	if err != nil || renewed.signature == original.signature {
-		return original, err
-	}
-	if isSupported, err := supportsRenewals(); !isSupported {
-		return original, err
-	}
-	return renewed, nil
-}
-
-// checkRenewalSupport makes a request that was introduced together with renewed forwards.
-func (t *Transport) checkRenewalSupport(ctx context.Context, host string) (isSupported bool, err error) {
-	if _, err = t.callPeer(ctx, host, peer.KindGaps, peer.Payload{}); errors.Is(err, errUnsupported) {
-		return false, nil
-	}
-	return err == nil, err
+	return builder.renewSignature(ctx, queued, original, false)
 }
 
 // renewSignature returns a forwarded message as the destination accepts it. If the author's

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -24,8 +26,6 @@ type renewalFixture struct {
 	lookupErr     error
 	blockedDomain string
 	mark          queue.Ticket
-	// isEarlierRelease makes the target refuse the request for its gaps, as dcdf494 does.
-	isEarlierRelease bool
 }
 
 var errKeyWithdrawn, errNameServerDown = &net.DNSError{IsNotFound: true}, &net.DNSError{IsTimeout: true}
@@ -52,9 +52,14 @@ func newRenewalFixture(t *testing.T) *renewalFixture {
 	}
 	receiver.options.IsBlocked = func(domain string) bool { return domain == f.blockedDomain }
 	receiver.Register(func(kind peer.Kind, handler peer.Handler) { handlers[kind] = handler })
+	f.transport.options.HTTP = roundTripFunc(func(request *http.Request) (*http.Response, error) {
+		recorder := httptest.NewRecorder()
+		receiver.ServeMXDeliv(recorder, request)
+		return recorder.Result(), nil
+	})
 	f.transport.messages.lookupTXT = receiver.options.LookupTXT
 	f.transport.options.Peers = callFunc(func(ctx context.Context, kind peer.Kind, body []byte) (peer.Response, error) {
-		if kind == peer.KindGaps && f.isEarlierRelease {
+		if f.isEarlierRelease {
 			return peer.Response{Status: peer.StatusUnsupported}, nil
 		} else if kind == peer.KindGaps {
 			return peer.Response{Status: peer.StatusOK, Body: []byte("[]")}, nil

@@ -3,7 +3,6 @@ package federation
 import (
 	"bytes"
 	"encoding/binary"
-	"io"
 	"reflect"
 	"slices"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
@@ -27,7 +27,7 @@ func TestBatchIsStoredOnlyAfterItsMark(t *testing.T) {
 	sendBatch := func(request queue.Batch) queue.Reply {
 		reply, err := f.transport.Deliver(t.Context(), request)
 		requireNoError(t, err)
-		reply.Incarnation, reply.MessageCount = 0, 0
+		reply.Incarnation, reply.MessageCount, reply.Position, reply.Epoch, reply.Lineage = 0, 0, api.Position{}, 0, nil
 		return reply
 	}
 	expected := queue.Reply{
@@ -56,10 +56,10 @@ func TestBatchIsStoredOnlyAfterItsMark(t *testing.T) {
 }
 
 func TestSliceIsSentAsASignedMessageOnRequest(t *testing.T) {
-	for _, lacksMarks := range []bool{false, true} {
+	for _, isEarlierRelease := range []bool{false, true} {
 		f := newNativeFixture(t, startTransport(t, newScriptedServer()))
 		request := buildBatch(mailboxtest.Domain, buildSlices("text", alice))
-		f.lacksMarks, request.Messages[0].SendsWhole = lacksMarks, true
+		f.isEarlierRelease, request.Messages[0].SendsWhole = isEarlierRelease, true
 		_, err := deliverAll(t.Context(), f.transport, request)
 		requireNoError(t, err)
 		if stored := f.ReadMessages(alice); len(stored) != 1 || !strings.HasPrefix(stored[0], "DKIM-Signature:") {
@@ -74,7 +74,7 @@ func TestLargeMessageIsStreamedByEveryProtocol(t *testing.T) {
 	data := keyupdate.Assemble("carol@local.test", "id@localhost", time.Time{}, [][]byte{buildPacket(1, 6, "key")}, payload)
 	server := newScriptedServer()
 	transport := startTransport(t, server)
-	for _, chosen := range []protocol{protocolNative, protocolVersion2, protocolMXDeliv, protocolSMTP} {
+	for _, chosen := range []protocol{protocolNative, protocolMXDeliv, protocolSMTP} {
 		f, domain := newNativeFixture(t, transport), mailboxtest.Domain
 		if transport.options.Store = f.Store; chosen == protocolSMTP {
 			domain = remoteDomain
@@ -101,17 +101,17 @@ func TestLargeMessageIsStreamedByEveryProtocol(t *testing.T) {
 }
 
 func TestStreamFormatIsStable(t *testing.T) {
-	request := buildBatch("b", envelope.Envelope{From: "keyupdate@a", Recipients: []address.Address{"u@b"}, Data: []byte("P"), KeyPackets: [][]byte{[]byte("K")}})
-	header := streamHeader{domain: "b", stream: queue.StreamUpdate, hasBacklog: true, incarnation: 9, previous: queue.Ticket{Epoch: 4, Sequence: 5}, epoch: 6, settleVersion: 7, messageCount: 1}
-	_, payload, err := (&Transport{options: Options{Domain: "a"}}).encodeStreamBatch(t.Context(), "", &outgoing{Batch: request}, header, 0)
-	if expected := "\x03\x01b\x01\x01\x00\x09\x04\x05\x06\x07\x01" + "\x01\x01\x00\x00" + "\x01\x04\x01u\x01K" + "\x01P"; err != nil || string(payload.Head) != expected {
+	request := buildBatch("b", envelope.Envelope{From: "keyupdate@a", Recipients: []address.Address{"u@b"}, DeliveryIDs: []api.DeliveryID{api.DeliveryID([]byte("12345678"))}, Data: []byte("P"), KeyPackets: [][]byte{[]byte("K")}})
+	header := streamHeader{domain: "b", stream: queue.StreamUpdate, hasBacklog: true, incarnation: 9, knownEpoch: 8, previous: queue.Ticket{Epoch: 4, Sequence: 5}, epoch: 6, settleVersion: 7, messageCount: 1}
+	_, payload, err := (&Transport{options: Options{Domain: "a"}}).encodeStreamBatch(t.Context(), &outgoing{Batch: request}, header, 0)
+	if expected := "\x04\x01b\x01\x01\x00\x09\x08\x04\x05\x06\x07\x01" + "\x01\x01\x00\x00" + "\x01\x0d\x0012345678\x01u\x01K" + "\x01P"; err != nil || string(payload.Head) != expected {
 		t.Errorf("request is %q with the error %v, expected %q", payload.Head, err, expected)
 	}
 	refusal := envelope.NewResult(550, "no")
-	response := encodeReply(queue.Reply{Mark: queue.Ticket{Epoch: 1, Sequence: 9}, SettleVersion: 2, Incarnation: 3, Exceptions: []queue.Exception{
+	response := encodeReply(queue.Reply{Mark: queue.Ticket{Epoch: 1, Sequence: 9}, SettleVersion: 2, Incarnation: 3, Position: api.Position{Epoch: 5, Sequence: 6}, Lineage: api.Lineage{{Epoch: 5}, {Epoch: 4, Sequence: 3}}, Exceptions: []queue.Exception{
 		{Sequence: 8, Index: 1, Count: 2, Result: refusal}, {Sequence: 9, Count: 1, Result: refusal},
-	}})
-	if expected := "\x03\x01\x09\x02\x03\x00\x02" + "\x08\x01\x02\xa6\x04\x02no" + "\x01\x00\x01\x00"; string(response) != expected {
+	}}, 4)
+	if expected := "\x04\x01\x09\x02\x03\x00" + "\x05\x06" + "\x02\x05\x00\x04\x03" + "\x02" + "\x08\x01\x02\xa6\x04\x02no" + "\x01\x00\x01\x00"; string(response) != expected {
 		t.Errorf("response is %q, expected %q", response, expected)
 	}
 }
@@ -120,19 +120,18 @@ func FuzzStreamReceiver(f *testing.F) {
 	fixture := newNativeFixture(f, startTransport(f, newScriptedServer()))
 	request := buildBatch(mailboxtest.Domain, buildSlices("text", alice, unknown), buildChat("carol@local.test", "text", bob))
 	header := streamHeader{domain: mailboxtest.Domain, stream: queue.StreamUpdate, messageCount: 2}
-	_, payload, err := fixture.transport.encodeStreamBatch(f.Context(), "", &outgoing{Batch: request}, header, 0)
+	_, payload, err := fixture.transport.encodeStreamBatch(f.Context(), &outgoing{Batch: request}, header, 0)
 	requireNoError(f, err)
 	f.Add(payload.Head)
 	f.Add(append(binary.BigEndian.AppendUint32(nil, uint32(len(payload.Head))), payload.Head...))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _ = decodeReply(body)
-		_, _ = fixture.buildReceiver().readVersion2(t.Context(), peer.Request{Length: maxBatchBytes + 1, Body: io.MultiReader(bytes.NewReader(body), bytes.NewReader(make([]byte, 1<<10)))})
+		_, _ = decodeReply(body, 0)
 		for _, kind := range []peer.Kind{peer.KindStream, peer.KindLargeMessage} {
 			response := fixture.serveBatch(t.Context(), kind, body)
 			if string(response.Body) == "local error, try again later" {
 				t.Fatal("the batch caused an internal error")
 			}
-			if _, err := decodeReply(response.Body); response.Status == peer.StatusOK && err != nil {
+			if _, err := decodeReply(response.Body, 0); response.Status == peer.StatusOK && err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -1,7 +1,7 @@
 // Package federation carries mail between relays.
 //
-// Transport sends it, by the best protocol that the destination has: native batches with
-// or without marks, /mxdeliv or SMTP. Receiver accepts all but the last; package smtpd
+// Transport sends it, by the best protocol that the destination has: native batches,
+// /mxdeliv or SMTP. Receiver accepts all but the last; package smtpd
 // accepts that. docs/delivery.md specifies the native formats.
 package federation
 
@@ -23,7 +23,7 @@ import (
 
 const (
 	// routeLifetime is how long the MX host and protocol of a domain are reused, and
-	// detourLifetime how long for protocolVostokSMTP, which has no marks.
+	// detourLifetime how long for a Vostok relay that takes no native batch.
 	routeLifetime, detourLifetime = 30 * time.Minute, time.Minute
 	maxRoutes                     = 16384
 )
@@ -34,8 +34,6 @@ type protocol int
 const (
 	protocolUnknown protocol = iota
 	protocolNative
-	// protocolVersion2 is the native protocol without marks.
-	protocolVersion2
 	protocolMXDeliv
 	protocolSMTP
 	// protocolVostokSMTP is SMTP to a Vostok relay whose HTTPS port did not answer.
@@ -191,8 +189,6 @@ func (t *Transport) deliverByRoute(ctx context.Context, request *outgoing) (repl
 	switch current.protocol {
 	case protocolNative:
 		reply, err = t.deliverWithMark(ctx, current.host, request)
-	case protocolVersion2:
-		err = t.deliverByVersion2(ctx, current.host, request)
 	case protocolMXDeliv:
 		if err = t.deliverByMXDeliv(ctx, &current, request); err != nil && ctx.Err() == nil && (request.body == nil || request.body.err == nil) {
 			current.protocol = protocolSMTP
@@ -208,7 +204,7 @@ func (t *Transport) deliverByRoute(ctx context.Context, request *outgoing) (repl
 	case errors.Is(err, network.ErrUnknownDomain):
 		// Only the cached MX host is gone, which refuses no mail.
 		current, err = route{}, errors.New("the MX host no longer exists")
-	case errors.Is(err, errUnsupported) || errors.As(err, new(*peer.NoLinkError)) || err != nil && current.protocol == protocolVersion2:
+	case errors.Is(err, errUnsupported) || errors.As(err, new(*peer.NoLinkError)):
 		current = route{} // Another program may have taken its place.
 	}
 	return reply, err
@@ -227,18 +223,17 @@ func (t *Transport) discoverProtocol(ctx context.Context, current *route, reques
 	}
 	for fallback := protocolUnknown; ; {
 		reply, err = t.deliverWithMark(ctx, current.host, trial)
-		next := protocolNative
-		if errors.Is(err, errUnsupported) {
-			next, err = protocolVersion2, t.deliverByVersion2(ctx, current.host, trial)
-		}
 		foreign, isForeign := errors.AsType[*peer.NoLinkError](err)
 		switch current.isForeign, current.isVostok = isForeign, isForeign && foreign.IsVostok || errors.Is(err, errUnsupported); {
 		case err == nil || errors.Is(err, errNativeRefusal) || len(trial.results) > 0:
-			current.protocol = next
+			current.protocol = protocolNative
 			return reply, trial == request, err
 		case errors.Is(err, peer.ErrOverloaded):
 			return queue.Reply{}, false, err
-		case errors.Is(err, errUnsupported) || isForeign && foreign.ProbeStatus/100 == 4:
+		case errors.Is(err, errUnsupported):
+			// After its upgrade, mail without IDs would be sent again.
+			current.protocol, current.expiresAt = protocolMXDeliv, t.options.Network.Clock().Now().Add(detourLifetime)
+		case isForeign && foreign.ProbeStatus/100 == 4:
 			current.protocol = protocolMXDeliv
 		case isForeign:
 			// A site that answers 200 to any path would do so for /mxdeliv too.

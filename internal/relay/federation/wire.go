@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/peer"
@@ -15,7 +16,7 @@ import (
 
 // The native protocol with marks; see docs/delivery.md.
 const (
-	streamVersion = 3
+	streamVersion = 4
 	// maxBatchBytes limits a request, apart from the data of a large message.
 	maxBatchBytes = 4 << 20
 	// maxWholeMessages bounds the signatures that one request makes and checks.
@@ -35,6 +36,8 @@ type streamHeader struct {
 	stream             queue.Stream
 	hasBacklog, isPing bool
 	incarnation        uint64
+	// knownEpoch is as in queue.Batch.
+	knownEpoch api.Epoch
 	// previous is the mark that the batch follows, and epoch that of its last message.
 	previous             queue.Ticket
 	epoch, settleVersion uint64
@@ -43,7 +46,7 @@ type streamHeader struct {
 
 func (h streamHeader) encode(sizeHint int) *store.Encoder {
 	return store.NewEncoder(streamVersion).MoveTo(peer.TakeBuffer(sizeHint + len(h.domain) + 64)).PutString(h.domain).PutUint(uint64(h.stream)).
-		PutBool(h.hasBacklog).PutBool(h.isPing).PutUint(h.incarnation).
+		PutBool(h.hasBacklog).PutBool(h.isPing).PutUint(h.incarnation).PutUint(uint64(h.knownEpoch)).
 		PutUint(h.previous.Epoch).PutUint(h.previous.Sequence).PutUint(h.epoch).PutUint(h.settleVersion).PutUint(uint64(h.messageCount))
 }
 
@@ -53,7 +56,7 @@ func encodeStreamMessage(fields *store.Encoder, sequenceStep, flags uint64, from
 	fields.PutUint(sequenceStep).PutUint(flags).PutString(from.String()).PutBytes(deduplicationKey).PutUint(uint64(count)).PutBytes(packed)
 }
 
-// streamBatch is a decoded request. Its messages have From, Recipients, Data and, for
+// streamBatch is a decoded request. Its messages have From, Recipients, DeliveryIDs, Data and, for
 // slices, KeyPackets, IsForwarded and DeduplicationKey.
 type streamBatch struct {
 	streamHeader
@@ -71,7 +74,7 @@ func (b *streamBatch) getMark() queue.Ticket {
 func decodeStreamBatch(body []byte) (*streamBatch, error) {
 	fields := store.NewDecoder(body, streamVersion)
 	b := &streamBatch{streamHeader: streamHeader{
-		fields.ReadString(), queue.Stream(min(fields.ReadUint(), uint64(queue.StreamCount))), fields.ReadBool(), fields.ReadBool(), fields.ReadUint(),
+		fields.ReadString(), queue.Stream(min(fields.ReadUint(), uint64(queue.StreamCount))), fields.ReadBool(), fields.ReadBool(), fields.ReadUint(), api.Epoch(fields.ReadUint()),
 		queue.Ticket{Epoch: fields.ReadUint(), Sequence: fields.ReadUint()}, fields.ReadUint(), fields.ReadUint(), fields.ReadCount(),
 	}}
 	if b.messageCount > queue.MaxBatchRecipients || len(b.domain) > address.MaxLength || b.stream == queue.StreamCount {
@@ -109,37 +112,61 @@ func decodeStreamBatch(body []byte) (*streamBatch, error) {
 	const typicalLocalBytes = 16
 	var text strings.Builder
 	text.Grow(recipientCount * (typicalLocalBytes + len(b.domain)))
-	recipients, keyPackets := make([]address.Address, recipientCount), make([][]byte, recipientCount)
+	recipients, ids, keyPackets := make([]address.Address, recipientCount), make([]api.DeliveryID, recipientCount), make([][]byte, recipientCount)
 	for index, list := range lists {
 		message, packed := &b.messages[index], list.packed
 		if message.Recipients, recipients = recipients[:list.count:list.count], recipients[list.count:]; list.isSliced {
 			message.KeyPackets, keyPackets = keyPackets[:list.count:list.count], keyPackets[list.count:]
 		}
 		for position := range list.count {
-			local, isValid := queue.CutField(&packed)
-			if list.isSliced && isValid {
-				message.KeyPackets[position], isValid = queue.CutField(&packed)
+			recipient, isValid := queue.CutRecipient(&packed, list.isSliced)
+			if list.isSliced {
+				message.KeyPackets[position] = recipient.KeyPacket
 			}
-			if !isValid || len(local) > address.MaxLength || position == list.count-1 && len(packed) > 0 {
+			if ids[position] = recipient.ID; !recipient.ID.IsZero() {
+				message.DeliveryIDs = ids[:list.count:list.count]
+			}
+			if !isValid || len(recipient.Local) > address.MaxLength || position == list.count-1 && len(packed) > 0 {
 				return nil, fmt.Errorf("message %d of the batch has malformed recipients", index)
 			}
 			start := text.Len()
-			text.Write(local)
+			text.Write(recipient.Local)
 			text.WriteByte('@')
 			text.WriteString(b.domain)
 			message.Recipients[position] = address.Address(text.String()[start:])
 		}
+		ids = ids[list.count:]
 	}
 	return b, nil
 }
 
-// encodeReply returns the body of a response. A reason is written only where it differs
-// from the previous one.
-func encodeReply(reply queue.Reply) []byte {
+// encodeReply returns the body of a response.
+func encodeReply(reply queue.Reply, knownEpoch api.Epoch) []byte {
 	fields := store.NewEncoder(streamVersion).PutUint(reply.Mark.Epoch).PutUint(reply.Mark.Sequence).PutUint(reply.SettleVersion).
-		PutUint(reply.Incarnation).PutBool(reply.HasForwardedAll).PutUint(uint64(len(reply.Exceptions)))
+		PutUint(reply.Incarnation).PutBool(reply.HasForwardedAll)
+	return putExceptions(putLineage(putPosition(fields, reply.Position), reply.Lineage, knownEpoch), reply.Exceptions).Bytes()
+}
+
+func decodeReply(body []byte, knownEpoch api.Epoch) (reply queue.Reply, err error) {
+	fields := store.NewDecoder(body, streamVersion)
+	reply = queue.Reply{
+		HasMark: true, Mark: queue.Ticket{Epoch: fields.ReadUint(), Sequence: fields.ReadUint()}, SettleVersion: fields.ReadUint(),
+		Incarnation: fields.ReadUint(), HasForwardedAll: fields.ReadBool(), Position: readPosition(fields), Lineage: readLineage(fields), Epoch: knownEpoch,
+	}
+	if reply.Lineage != nil {
+		reply.Epoch = reply.Lineage.GetEpoch()
+	}
+	if reply.Exceptions, err = readExceptions(fields); err != nil {
+		return queue.Reply{}, fmt.Errorf("malformed response: %w", err)
+	}
+	return reply, nil
+}
+
+// putExceptions writes a reason only where it differs from the previous one.
+func putExceptions(fields *store.Encoder, exceptions []queue.Exception) *store.Encoder {
+	fields.PutUint(uint64(len(exceptions)))
 	var previous queue.Exception
-	for _, exception := range reply.Exceptions {
+	for _, exception := range exceptions {
 		fields.PutUint(exception.Sequence - previous.Sequence).PutUint(uint64(exception.Index)).PutUint(uint64(exception.Count))
 		if result := exception.Result; result == previous.Result {
 			fields.PutUint(0)
@@ -148,28 +175,51 @@ func encodeReply(reply queue.Reply) []byte {
 		}
 		previous = exception
 	}
-	return fields.Bytes()
+	return fields
 }
 
-func decodeReply(body []byte) (queue.Reply, error) {
-	fields := store.NewDecoder(body, streamVersion)
-	reply := queue.Reply{
-		HasMark: true, Mark: queue.Ticket{Epoch: fields.ReadUint(), Sequence: fields.ReadUint()}, SettleVersion: fields.ReadUint(),
-		Incarnation: fields.ReadUint(), HasForwardedAll: fields.ReadBool(),
-	}
+// readExceptions requires that they end fields.
+func readExceptions(fields *store.Decoder) (exceptions []queue.Exception, _ error) {
 	var exception queue.Exception
 	for range fields.ReadCount() {
 		step, index, count, code := fields.ReadUint(), fields.ReadUint(), fields.ReadUint(), fields.ReadUint()
-		if max(index, count) > queue.MaxBatchRecipients || code > 599 || len(reply.Exceptions) == queue.MaxBatchRecipients {
-			return queue.Reply{}, errors.New("response has too many results or an invalid code")
+		if max(index, count) > queue.MaxBatchRecipients || code > 599 || len(exceptions) == queue.MaxBatchRecipients {
+			return nil, errors.New("too many results or an invalid code")
 		}
 		if exception.Sequence, exception.Index, exception.Count = exception.Sequence+step, int(index), int(count); code != 0 {
 			exception.Result = envelope.NewResult(int(code), dsn.SanitizeText(fields.ReadString()))
 		}
-		reply.Exceptions = append(reply.Exceptions, exception)
+		exceptions = append(exceptions, exception)
 	}
-	if err := fields.Finish(); err != nil {
-		return queue.Reply{}, fmt.Errorf("malformed response: %w", err)
+	return exceptions, fields.Finish()
+}
+
+func putPosition(fields *store.Encoder, position api.Position) *store.Encoder {
+	return fields.PutUint(uint64(position.Epoch)).PutUint(position.Sequence)
+}
+
+func readPosition(fields *store.Decoder) api.Position {
+	return api.Position{Epoch: api.Epoch(fields.ReadUint()), Sequence: fields.ReadUint()}
+}
+
+// putLineage writes an empty list if the running epoch is knownEpoch.
+func putLineage(fields *store.Encoder, lineage api.Lineage, knownEpoch api.Epoch) *store.Encoder {
+	if lineage.GetEpoch() == knownEpoch {
+		lineage = nil
 	}
-	return reply, nil
+	fields.PutUint(uint64(len(lineage)))
+	for _, end := range lineage {
+		putPosition(fields, end)
+	}
+	return fields
+}
+
+// readLineage returns nil for an empty list. It skips the epoch 0, and those past the limit.
+func readLineage(fields *store.Decoder) (lineage api.Lineage) {
+	for range fields.ReadCount() {
+		if end := readPosition(fields); end.Epoch != 0 && len(lineage) < api.MaxLineageLength {
+			lineage = append(lineage, end)
+		}
+	}
+	return lineage
 }

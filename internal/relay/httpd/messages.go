@@ -10,7 +10,7 @@ import (
 
 // MessagesAPI submits one small mail.
 type MessagesAPI struct {
-	Submit func(ctx context.Context, login address.Address, recipients []address.Address, data []byte) api.MessageResult
+	Submit func(ctx context.Context, login address.Address, request api.MessageRequest) api.MessageResult
 }
 
 // ListRoutes returns the endpoint.
@@ -27,10 +27,13 @@ func (h MessagesAPI) postMessage(request *http.Request, owner address.Address) (
 		return nil, api.Errorf(api.CodeInvalidRequest, "a mail needs 1 to %d recipients and at most %d bytes; submit others by SMTP",
 			api.MaxMessageRequestRecipients, api.MaxMessageRequestSize)
 	}
+	if len(mail.DeliveryIDs) > 0 && len(mail.DeliveryIDs) != len(mail.Recipients) {
+		return nil, api.Errorf(api.CodeInvalidRequest, "delivery_ids has %d elements, expected none or %d", len(mail.DeliveryIDs), len(mail.Recipients))
+	}
 	for index, recipient := range mail.Recipients {
 		if mail.Recipients[index], err = address.Parse(recipient.String()); err != nil {
 			return nil, api.Errorf(api.CodeInvalidRequest, "recipient %d: %v", index, err)
 		}
 	}
-	return h.Submit(request.Context(), owner, mail.Recipients, mail.Message), nil
+	return h.Submit(request.Context(), owner, mail), nil
 }

@@ -61,7 +61,7 @@ func CheckInbound(ctx context.Context, received envelope.Envelope, lookupTXT mai
 }
 
 // CheckBody requires that received is mail with one author, and that it is encrypted
-// or a request to join. It reads the From, Recipients, Data and Body of received, and
+// or a request to join. It reads the From, Recipients, DeliveryIDs, Data and Body of received, and
 // returns it completed, or the reply that refuses or defers it.
 func CheckBody(ctx context.Context, database *store.Store, received envelope.Envelope) (envelope.Envelope, mailauth.Header, *envelope.Result) {
 	data, err := received.OpenData(ctx, database)
@@ -90,7 +90,7 @@ func CheckBody(ctx context.Context, database *store.Store, received envelope.Env
 	}
 	return envelope.Envelope{
 		// An empty sender in a mailbox marks this relay's own notifications.
-		From: cmp.Or(received.From, header.From), Recipients: received.Recipients, Data: received.Data, Body: received.Body,
+		From: cmp.Or(received.From, header.From), Recipients: received.Recipients, DeliveryIDs: received.DeliveryIDs, Data: received.Data, Body: received.Body,
 		Class: envelope.ClassifySender(header.From), SourceDomain: header.From.Domain(), DeduplicationKey: key, Original: original,
 	}, header, nil
 }

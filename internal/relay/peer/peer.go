@@ -41,17 +41,15 @@ const (
 // Kind selects the Handler of a request. Its values are wire format.
 type Kind byte
 
-// The kinds of requests.
+// The kinds of requests. Earlier releases have used the other numbers below 12.
 const (
-	// KindChat and KindUpdate carry mail without marks.
-	KindChat Kind = 1 + iota
-	KindUpdate
-	KindRecords
-	KindStream
-	KindLargeMessage
-	KindNotice
-	KindGaps
-	KindForwardClaim
+	KindRecords      Kind = 3
+	KindNotice       Kind = 6
+	KindGaps         Kind = 7
+	KindForwardClaim Kind = 8
+	KindQuery        Kind = 9
+	KindStream       Kind = 10
+	KindLargeMessage Kind = 11
 )
 
 // hasHeartbeats reports whether every relay that serves the kind sends heartbeats.

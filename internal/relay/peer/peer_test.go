@@ -69,7 +69,7 @@ func newFixture(t testing.TB) *fixture {
 	f.unblock = unblock
 	for domain, socket := range sockets {
 		service := f.newService(authority, domain, domain)
-		service.Handle(KindChat, func(_ context.Context, request Request) Response {
+		service.Handle(KindRecords, func(_ context.Context, request Request) Response {
 			body, _ := request.ReadBody()
 			if bytes.HasPrefix(body, []byte(blockingBody)) {
 				f.blocked <- struct{}{}
@@ -77,7 +77,7 @@ func newFixture(t testing.TB) *fixture {
 			}
 			return Response{Status: StatusOK, Body: append([]byte(request.Sender+" "), body...)}
 		})
-		service.Handle(KindUpdate, func(context.Context, Request) Response { return Response{Status: StatusTooLarge} })
+		service.Handle(KindStream, func(context.Context, Request) Response { return Response{Status: StatusTooLarge} })
 		config := service.BuildServerConfig()
 		if f.services[domain] = service; domain == foreign {
 			config = service.options.TLSConfig
@@ -119,7 +119,7 @@ func (f *fixture) newService(authority *testnet.Authority, certifiedDomain, clai
 // checkEcho may be called from any goroutine.
 func (f *fixture) checkEcho(sender, receiver string, body []byte) {
 	f.t.Helper()
-	response, err := f.services[sender].Call(f.t.Context(), receiver, KindChat, body)
+	response, err := f.services[sender].Call(f.t.Context(), receiver, KindRecords, body)
 	if err != nil || response.Status != StatusOK || string(response.Body) != sender+" "+string(body) {
 		f.t.Errorf("request from %s returned status %#x, %.40q and %v, expected its sender and body", sender, response.Status, response.Body, err)
 	}
@@ -182,7 +182,7 @@ func TestBlockedRequestsDelayNoOther(t *testing.T) {
 func TestRefusalsLeaveTheConnectionUsable(t *testing.T) {
 	f := newFixture(t)
 	// The first body is not read, and the echo of the second is too large.
-	for _, kind := range []Kind{KindUpdate, KindChat} {
+	for _, kind := range []Kind{KindStream, KindRecords} {
 		if response, err := f.services[first].Call(t.Context(), second, kind, make([]byte, MaxResponseBytes)); err != nil || response.Status != StatusTooLarge {
 			t.Errorf("kind %d returned status %#x and %v, expected StatusTooLarge", kind, response.Status, err)
 		}
@@ -199,10 +199,10 @@ func TestOnlyTheHolderOfATrustedCertificateIsAuthenticated(t *testing.T) {
 		"another relay's certificate": f.newService(f.authority, foreign, first),
 		"an untrusted certificate":    f.newService(untrusted, first, first),
 	} {
-		impostor.Handle(KindChat, func(context.Context, Request) Response { return Response{Status: StatusMalformed} })
+		impostor.Handle(KindRecords, func(context.Context, Request) Response { return Response{Status: StatusMalformed} })
 		opened, err := impostor.openLink(t.Context(), second, true)
 		requireNoError(t, err)
-		if response, err := opened.call(t.Context(), KindChat, Payload{}); err != nil || response.Status != StatusUnsupported {
+		if response, err := opened.call(t.Context(), KindRecords, Payload{}); err != nil || response.Status != StatusUnsupported {
 			t.Errorf("a client with %s got status %#x and %v, expected StatusUnsupported", name, response.Status, err)
 		}
 		f.checkEcho(second, first, nil) // The impostor's link is still open.
@@ -227,7 +227,7 @@ func TestRequestIsRepeatedWhenAnOpenLinkBreaks(t *testing.T) {
 	f.checkEcho(first, second, nil)
 	var caller sync.WaitGroup
 	caller.Go(func() {
-		if response, err := f.services[first].Call(t.Context(), second, KindChat, []byte(blockingBody)); err != nil || !response.IsRepeat || string(response.Body) != first+" "+blockingBody {
+		if response, err := f.services[first].Call(t.Context(), second, KindRecords, []byte(blockingBody)); err != nil || !response.IsRepeat || string(response.Body) != first+" "+blockingBody {
 			t.Errorf("the response is %+v with error %v, expected the echo of a repeat", response, err)
 		}
 	})
@@ -250,7 +250,7 @@ func TestCancellationLeavesASharedLinkOpen(t *testing.T) {
 	shared := f.services[first].getSharedLinkTo(second)
 	for isWriteBlocked := false; !isWriteBlocked; isWriteBlocked = len(shared.writeLock) > 0 {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Millisecond)
-		if _, err := f.services[first].Call(ctx, second, KindChat, make([]byte, MaxSmallBytes)); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := f.services[first].Call(ctx, second, KindRecords, make([]byte, MaxSmallBytes)); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("request returned %v, expected a timeout", err)
 		}
 		cancel()
@@ -282,7 +282,7 @@ func TestIdleAndExpiredLinksAreClosed(t *testing.T) {
 func TestServerWithoutTheProtocolIsProbedOnAConnectionThatHTTPReuses(t *testing.T) {
 	f := newFixture(t)
 	f.foreignStatus.Store(http.StatusNotFound)
-	_, err := f.services[first].Call(t.Context(), foreign, KindChat, nil)
+	_, err := f.services[first].Call(t.Context(), foreign, KindRecords, nil)
 	if noLink, _ := errors.AsType[*NoLinkError](err); noLink == nil || noLink.ProbeStatus != http.StatusNotFound {
 		t.Errorf("request returned %v, expected a NoLinkError with status 404", err)
 	}
@@ -291,7 +291,7 @@ func TestServerWithoutTheProtocolIsProbedOnAConnectionThatHTTPReuses(t *testing.
 	requireNoError(t, response.Body.Close())
 	f.requireConnectionCount(1)
 	f.foreignStatus.Store(http.StatusTooManyRequests)
-	if _, err := f.services[first].Call(t.Context(), foreign, KindChat, nil); !errors.Is(err, ErrOverloaded) {
+	if _, err := f.services[first].Call(t.Context(), foreign, KindRecords, nil); !errors.Is(err, ErrOverloaded) {
 		t.Errorf("request returned %v, expected ErrOverloaded", err)
 	}
 }
@@ -306,12 +306,12 @@ func TestFrameFormatIsStable(t *testing.T) {
 // Whatever a link is sent, it ends with its input and the Service keeps serving.
 func FuzzLink(f *testing.F) {
 	greeting := encodeGreeting(foreign, true)
-	for _, frame := range []header{{byte(KindChat), 1, 2}, {byte(StatusOK), 1, 2}, {byte(KindUpdate), 1, MaxSmallBytes + 1}, {typeGreeting, 0, 2}} {
+	for _, frame := range []header{{byte(KindRecords), 1, 2}, {byte(StatusOK), 1, 2}, {byte(KindStream), 1, MaxSmallBytes + 1}, {typeGreeting, 0, 2}} {
 		f.Add(append(frame.appendTo(bytes.Clone(greeting)), "ab"...))
 	}
 	fixture := newFixture(f)
 	fixture.unblock()
-	fixture.services[second].Handle(KindChat, func(_ context.Context, request Request) Response {
+	fixture.services[second].Handle(KindRecords, func(_ context.Context, request Request) Response {
 		if request.Length <= 1<<20 {
 			_, _ = request.ReadBody()
 		}
@@ -326,7 +326,7 @@ func FuzzLink(f *testing.F) {
 		_, _ = connection.Write(input)
 		_ = connection.(*tls.Conn).CloseWrite()
 		_, _ = io.Copy(io.Discard, connection)
-		if response, err := fixture.services[first].Call(t.Context(), second, KindChat, nil); err != nil || response.Status != StatusOK {
+		if response, err := fixture.services[first].Call(t.Context(), second, KindRecords, nil); err != nil || response.Status != StatusOK {
 			t.Fatalf("the next request returned status %#x and %v", response.Status, err)
 		}
 	})
@@ -352,7 +352,7 @@ func BenchmarkRequest(b *testing.B) {
 	b.Run("256 KiB", func(b *testing.B) {
 		body := make([]byte, 256<<10)
 		for b.Loop() {
-			_, err := f.services[first].Call(b.Context(), second, KindUpdate, body)
+			_, err := f.services[first].Call(b.Context(), second, KindStream, body)
 			requireNoError(b, err)
 		}
 	})

@@ -129,7 +129,7 @@ func (q *Queue) newEntry(message envelope.Envelope, terms Terms) *entry {
 		Content: Content{Envelope: message, Date: q.options.Clock.Now(), IsSliced: message.IsSliced()},
 		terms:   terms, createdAt: now, queuedAt: now,
 	}}
-	if e.Envelope.Recipients, e.Envelope.KeyPackets = nil, nil; !message.HasBody() {
+	if e.Envelope.Recipients, e.Envelope.DeliveryIDs, e.Envelope.KeyPackets = nil, nil, nil; !message.HasBody() {
 		e.Envelope.Body = store.Body{}
 	}
 	return e

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/budget"
@@ -56,6 +57,7 @@ type attempt struct {
 	isKnownDomain, isPing bool
 	gapsIncarnation       uint64
 	claimID               int64
+	knownEpoch            api.Epoch
 }
 
 // destinationError is a failure of the destination, and not of this relay.
@@ -96,6 +98,7 @@ func (a *attempt) run(ctx context.Context) error {
 	d := s.destination
 	a.isKnownDomain = !d.getDeliveredAt().IsZero() && (d.downAt.IsZero() || a.startedAt.Sub(d.downAt) < dnsOutageLimit)
 	a.isPing, a.gapsIncarnation, a.claimID = s.needsPing && !s.needsProbe && !s.hasPending(), d.gapsIncarnation, q.claims[a.domain].ID
+	a.knownEpoch = d.lineage.GetEpoch()
 	recovered, needsProbe, isBlocked, refuseThrough := s.recovered, s.needsProbe || a.isPing, q.isBlockedLocked(a.domain), s.refuseThrough
 	// Mail that is sent into a known outage would have an unknown outcome.
 	isPurged, needsProbe := s.isBeingPurged(), needsProbe || !d.isConnected && !d.downAt.IsZero()
@@ -256,7 +259,7 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 	}
 	reply, err := q.options.Transport.Deliver(ctx, Batch{
 		Domain: a.domain, Stream: s.kind, Messages: messages, Previous: a.start.mark, SettleVersion: a.start.settleVersion,
-		HasBacklog: a.hasBacklog, IsKnownDomain: a.isKnownDomain, IsPing: a.isPing, GapsIncarnation: a.gapsIncarnation, ClaimID: a.claimID, Memory: a.memory,
+		HasBacklog: a.hasBacklog, IsKnownDomain: a.isKnownDomain, IsPing: a.isPing, KnownEpoch: a.knownEpoch, GapsIncarnation: a.gapsIncarnation, ClaimID: a.claimID, Memory: a.memory,
 	})
 	if a.memory.Release(); err == nil && reply.MessageCount == 0 && len(messages) > 0 {
 		err = errors.New("the reply has no result")
@@ -284,7 +287,7 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 		// No mark can tell later what was delivered, so the cursor is saved at once.
 		return errors.Join(err, a.settle(ctx, settlement{
 			sections: sent, exceptions: reply.Exceptions, through: getLastSequence(sent), isAccepted: !reply.IsUnknownDomain,
-			isUnmarked: !reply.IsUnknownDomain && s.kind != StreamUpdate,
+			isHandover: true, isUnmarked: !reply.IsUnknownDomain && s.kind != StreamUpdate,
 		}))
 	case err != nil || !reply.HasMark || reply.Mark == a.start.mark && len(messages) == 0:
 		return err
@@ -352,6 +355,7 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
 		}
 	}
 	d.noteGaps(reply, a.gapsIncarnation, now)
+	d.noteLineage(reply, now)
 }
 
 // confirm moves the cursor past sections, which the destination has under mark. Unless
@@ -363,7 +367,7 @@ func (a *attempt) confirm(ctx context.Context, sections []*section, reply *Reply
 		// After a crash, a section whose lease has ended is not sent again. Only its stored mark shows a loss then.
 		return each.entry.terms.IsTracked && (each.entry.isRetry() || !each.entry.terms.NotAfter.IsZero())
 	}) {
-		return a.settle(ctx, settlement{sections: sections, exceptions: reply.Exceptions, through: mark.Sequence, isAccepted: true, change: setMark})
+		return a.settle(ctx, settlement{sections: sections, exceptions: reply.Exceptions, through: mark.Sequence, isAccepted: true, position: reply.Position, change: setMark})
 	}
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
@@ -374,6 +378,7 @@ func (a *attempt) confirm(ctx context.Context, sections []*section, reply *Reply
 		}
 	}
 	setMark(&s.position)
+	s.confirmations.addBatch(sections, reply.Position)
 	s.cursor, s.deliveredAt, s.isMarkConfirmed = max(s.cursor, mark.Sequence), now, true
 	settled := a.advanceStream()
 	q.markDirty(s)
@@ -408,7 +413,7 @@ func (a *attempt) resolveMismatch(ctx context.Context, reply *Reply) error {
 	if isFailing {
 		s.mismatchCount = 0
 	} else if isAhead {
-		s.recovered = reply
+		s.recovered, reply.Position = reply, api.Position{}
 		recoveryCount.Add(1)
 	}
 	q.mutex.Unlock()

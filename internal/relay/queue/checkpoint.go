@@ -161,7 +161,7 @@ func (q *Queue) writeCheckpoint(tx *store.Tx) error {
 		}
 	}
 	for _, truncated := range plan.entries {
-		if err := plan.truncateEntry(tx, truncated); err != nil {
+		if err := q.truncateEntry(tx, plan, truncated); err != nil {
 			return err
 		}
 	}
@@ -190,7 +190,7 @@ func (q *Queue) writeCheckpoint(tx *store.Tx) error {
 	return nil
 }
 
-func (plan *checkpoint) truncateEntry(tx *store.Tx, truncated truncatedEntry) error {
+func (q *Queue) truncateEntry(tx *store.Tx, plan *checkpoint, truncated truncatedEntry) error {
 	if len(truncated.pending) == 0 {
 		return deleteLogRow(tx, truncated.item)
 	}
@@ -207,7 +207,7 @@ func (plan *checkpoint) truncateEntry(tx *store.Tx, truncated truncatedEntry) er
 		s, row := pending.stream, pending.buildRow(message, sharerCount)
 		tx.Set(buildStreamKey(tableBacklog, s.destination.domain, s.kind).AppendUint64(row.Ticket.Sequence), row.encode())
 		plan.streams[s].added = append(plan.streams[s].added, row)
-		err = errors.Join(err, addUsage(tx, row.getAccount(), row.charge))
+		err = errors.Join(err, addUsage(tx, row.getAccount(), row.charge), q.indexPending(tx, pending))
 	}
 	backlogRowCount.Add(sharerCount)
 	return errors.Join(err, deleteLogRow(tx, truncated.item))

@@ -34,6 +34,12 @@ type destination struct {
 	// forwardedAt is the latest one of streams.
 	forwardedAt time.Time
 	incarnation uint64
+	// lineage is nil unless the latest answer was from a relay that answers queries.
+	lineage api.Lineage
+	// observedAt is when that answer came or an attempt failed, or zero if the state may have changed since.
+	observedAt time.Time
+	// observed, unless nil, is closed at the next of these.
+	observed chan struct{}
 	// gaps are those of gapsIncarnation, with their ages at gapsReadAt.
 	gaps            []api.Gap
 	gapsIncarnation uint64
@@ -257,7 +263,10 @@ func (q *Queue) NoteRequest(domain string, incarnation uint64) {
 	}
 	if incarnation != d.incarnation {
 		d.setIncarnation(incarnation)
+		d.observedAt = time.Time{}
 		q.schedule(d, now)
+	} else if d.lineage != nil && !d.observedAt.IsZero() {
+		d.observedAt = now
 	}
 	d.noteConnection(now)
 }
@@ -275,7 +284,7 @@ func (q *Queue) NoteContact(domain string) bool {
 	}
 	// A peer can cause one round of attempts per second.
 	if now.Sub(d.contactedAt) >= time.Second {
-		d.contactedAt, d.streams[StreamChat].needsPing = now, true
+		d.contactedAt, d.observedAt, d.streams[StreamChat].needsPing = now, time.Time{}, true
 		q.resumeStreams(d, now)
 	}
 	return d.isMonitored(now)

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -87,7 +88,7 @@ func (q *Queue) runReceiptScans(ctx context.Context) {
 		if err := q.scanAllReceipts(ctx, incidents); err != nil {
 			q.logStoreError(ctx, err)
 		}
-		if err := q.evictDestinations(ctx); err != nil {
+		if err := errors.Join(q.deleteExpiredDeliveries(ctx), q.evictDestinations(ctx)); err != nil {
 			q.logStoreError(ctx, err)
 		}
 		next = timeSource.Now().Add(cleanUpInterval)

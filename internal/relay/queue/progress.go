@@ -14,9 +14,6 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// maxReasonBytes bounds the text that a destination can make the relay store.
-const maxReasonBytes = 200
-
 // receipt is what the queue keeps of a tracked message: its remote domains, and no
 // address that has it.
 type receipt struct {
@@ -110,7 +107,7 @@ func (r exceptionRow) encode() []byte {
 	for _, local := range slices.Sorted(maps.Keys(r.results)) {
 		result := r.results[local]
 		if row.PutString(local).PutBool(result != previous); result != previous {
-			row.PutUint(uint64(result.Code)).PutString(strings.ToValidUTF8(result.Reason[:min(len(result.Reason), maxReasonBytes)], ""))
+			row.PutUint(uint64(result.Code)).PutString(truncateReason(result.Reason))
 		}
 		previous = result
 	}
@@ -136,7 +133,6 @@ func decodeExceptionRow(value []byte) (exceptionRow, error) {
 
 // saveExceptions records the results of recipients, who are in one domain, if e is tracked.
 func saveExceptions(tx *store.Tx, e *entry, recipients []address.Address, results []envelope.Result) error {
-	isException := func(result envelope.Result) bool { return result.Status != envelope.Delivered }
 	if !e.terms.IsTracked || !e.isRetry() && !slices.ContainsFunc(results, isException) {
 		return nil
 	}
@@ -272,6 +268,10 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 		return progress, err
 	}
 	skipped, resending := message.listExceptions(&progress)
+	// Damage may have removed what an earlier run has stored in the relay's own mailboxes.
+	if progress.Positions = map[string]api.Position{q.options.Domain: {}}; ticket.Epoch == q.epoch {
+		progress.Positions[q.options.Domain] = q.options.Store.GetPosition()
+	}
 	// unseen has the domains whose cursor in memory has passed exceptions that reader lacks.
 	unseen := map[string]uint64{}
 	// An attempt checks the lease after it has set takenThrough, so this must be read before the lock.
@@ -288,6 +288,9 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 				unseen[domain] = lastSequence
 			}
 			lastSequence = message.getLastSequence(domain, lastSequence)
+			if position := s.confirmations.findPosition(ticket.Sequence, lastSequence); !isPending && !isSkipped {
+				progress.Positions[domain] = position
+			}
 			if index := s.findLoss(ticket.Sequence, lastSequence); !isSkipped && index >= 0 {
 				now := q.options.ExpiryClock.Now()
 				period := api.Gap{StartAgo: api.Duration(now.Sub(message.createdAt)), EndAgo: api.Duration(now.Sub(s.losses[index].detectedAt)), IsLoss: true}

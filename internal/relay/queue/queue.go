@@ -143,6 +143,7 @@ type Queue struct {
 	windows                      [StreamCount]window
 	// windowUsage is what the entries in windows are charged.
 	windowUsage  map[account]int64
+	recent       recentDeliveries
 	destinations map[string]*destination
 	dirtyStreams map[*stream]bool
 	// troubled has the destinations with a loss or a long outage, and incidents

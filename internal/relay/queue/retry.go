@@ -142,8 +142,10 @@ func (q *Queue) appendDueRetries(ctx context.Context) (next time.Time, err error
 			if appended.Ticket, err = q.allocateTickets(tx, 1); err != nil {
 				return err
 			}
+			pending := row.sections[0]
+			pending.entry = &appended
 			// The entry enters its window first, so that no count drops to zero in between.
-			if err := errors.Join(q.appendToLog(tx, &appended), q.deleteRetryRow(tx, page.keys[index], row)); err != nil {
+			if err := errors.Join(q.appendToLog(tx, &appended), q.deleteRetryRow(tx, page.keys[index], row), q.indexPending(tx, &pending)); err != nil {
 				return err
 			}
 		}

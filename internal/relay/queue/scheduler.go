@@ -156,7 +156,8 @@ func (q *Queue) endAttempt(s *stream, hasFailed bool, now time.Time) {
 
 // markDown starts or continues an outage. The caller holds q.mutex.
 func (q *Queue) markDown(d *destination, reason string, now time.Time) {
-	if d.lastError = reason; !d.downAt.IsZero() {
+	d.wakeObservers()
+	if d.lastError, d.observedAt = reason, now; !d.downAt.IsZero() {
 		return
 	}
 	d.downAt, d.downSince = now, q.options.Clock.Now()

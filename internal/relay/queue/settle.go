@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -21,6 +22,9 @@ type settlement struct {
 	isLocal    bool
 	// isAccepted is true if the destination has taken the sections.
 	isAccepted bool
+	// position is that of the reply, and isHandover is true if that had no mark.
+	position   api.Position
+	isHandover bool
 	// isUnmarked is true if they are chat, and no mark covers them.
 	isUnmarked bool
 	// skipped are sections whose lease has ended. Recording that twice is harmless.
@@ -35,6 +39,7 @@ type settlement struct {
 func (t *settlement) applyTo(p *position, version uint64, now time.Time) {
 	if p.cursor, p.settleVersion = max(p.cursor, t.through), version; t.isAccepted {
 		p.deliveredAt = now
+		p.confirmations.addBatch(t.sections, t.position)
 	}
 	if t.change != nil {
 		t.change(p)
@@ -137,7 +142,7 @@ func (a *attempt) recordSections(tx *store.Tx, t *settlement) (changed []*entry,
 		if e.terms.IsTracked && (hasExceptions || a.areRows || t.isLocal) {
 			changed = append(changed, e)
 		}
-		if !hasExceptions && !t.isLocal && !q.needsDeliveredOutcomes(e) && (!e.isRetry() || !e.terms.IsTracked) {
+		if !hasExceptions && !t.isLocal && !q.needsDeliveredOutcomes(e) && (!t.isHandover || !e.needsHandovers()) && (!e.isRetry() || !e.terms.IsTracked) {
 			continue
 		}
 		message, results := each.toMessage().Unpack(a.domain), listDeliveredResults(each.count)
@@ -153,6 +158,11 @@ func (a *attempt) recordSections(tx *store.Tx, t *settlement) (changed []*entry,
 		}
 		if err := q.recordResults(tx, e, message, results, a.startedAt); err != nil {
 			return nil, err
+		}
+		if t.isHandover && e.needsHandovers() {
+			if err := q.indexResults(tx, e, message, results, isDelivered); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return changed, nil
@@ -276,6 +286,11 @@ func (q *Queue) recordResults(tx *store.Tx, e *entry, message envelope.Envelope,
 		retry := entry{header: e.header}
 		retry.reported, retry.retryCount = max(e.reported, classifyDeferral(age)), e.retryCount+1
 		if err := q.insertRetry(tx, &retry, message, deferredIndexes, q.computeRetryTime(&retry), results[deferredIndexes[0]].String()); err != nil {
+			return err
+		}
+	}
+	if e.terms.Origin.Kind == KindSubmission { // A holder keeps its own failures.
+		if err := q.indexResults(tx, e, message, results, isException); err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,7 @@ type StoredUpdate struct {
 	Selected Selection
 }
 
-// PackUpdate encodes the Data, Recipients and KeyPackets of message, with room for spareBytes
+// PackUpdate encodes the Data, Recipients, DeliveryIDs and KeyPackets of message, with room for spareBytes
 // more. The recipients must be sorted by domain, and at most MaxMessageRecipients.
 func PackUpdate(message envelope.Envelope, spareBytes int) *store.Encoder {
 	// The sections end where the domain changes.
@@ -50,19 +50,22 @@ func PackUpdate(message envelope.Envelope, spareBytes int) *store.Encoder {
 			ends = append(ends, index+1)
 		}
 	}
-	row := store.NewEncoder(rowVersion).Grow(message.CountBytes() + 8*len(ends) + 2*len(message.Recipients) + spareBytes).
+	row := store.NewEncoder(rowVersion).Grow(message.CountBytes() + 8*len(ends) + 3*len(message.Recipients) + spareBytes).
 		PutBytes(message.Data).PutUint(uint64(len(ends)))
 	var packed []byte
 	start := 0
 	for _, end := range ends {
-		packed = PackRecipients(packed[:0], envelope.Envelope{Recipients: message.Recipients[start:end], KeyPackets: message.KeyPackets[start:end]}, nil)
+		packed = packed[:0]
+		for index := start; index < end; index++ {
+			packed = PackRecipients(packed, message, []int{index})
+		}
 		row.PutString(message.Recipients[start].Domain()).PutUint(uint64(end - start)).PutBytes(packed)
 		start = end
 	}
 	return row
 }
 
-// Unpack returns the Data of the update, and the selected Recipients with their KeyPackets.
+// Unpack returns the Data of the update, and the selected Recipients with their DeliveryIDs and KeyPackets.
 func (u StoredUpdate) Unpack() (envelope.Envelope, error) {
 	e := &entry{header: header{Content: Content{IsSliced: true}}}
 	if err := e.selectContents(u); err != nil {
@@ -70,8 +73,7 @@ func (u StoredUpdate) Unpack() (envelope.Envelope, error) {
 	}
 	message := e.Envelope
 	for index := range e.sections {
-		part := e.sections[index].toMessage().Unpack(string(e.sections[index].domain))
-		message.Recipients, message.KeyPackets = append(message.Recipients, part.Recipients...), append(message.KeyPackets, part.KeyPackets...)
+		e.sections[index].toMessage().appendRecipients(&message, string(e.sections[index].domain))
 	}
 	return message, nil
 }
@@ -95,8 +97,7 @@ func (e *entry) selectContents(stored StoredUpdate) error {
 			var packed []byte
 			for index, remaining := 0, each.packed; index < each.count; index++ {
 				fields := remaining
-				CutField(&remaining)
-				if CutField(&remaining); stored.Selected.Contains(firstIndex + index) {
+				if CutRecipient(&remaining, true); stored.Selected.Contains(firstIndex + index) {
 					packed = append(packed, fields[:len(fields)-len(remaining)]...)
 				}
 			}

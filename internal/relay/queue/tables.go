@@ -49,10 +49,13 @@ const (
 	tableOutages = store.TableQueueExtension + iota
 	// tableQuarantinePurges has as keys the sequence of a row of tableQuarantine and each domain purged since.
 	tableQuarantinePurges
+	// tableDeliveries has a deliveryRow by deliveryKey.
+	tableDeliveries
 )
 
-// entryVersion is that of entries and receipts, and rowVersion that of the other rows and of blobs.
-const rowVersion, entryVersion = 1, 2
+// entryVersion is that of entries and receipts, streamVersion that of a streamRow, and rowVersion
+// that of the other rows and of blobs.
+const rowVersion, entryVersion, streamVersion = 1, 2, 2
 
 func scanTable(reader store.Reader, table store.Table, visit func(key *store.KeyDecoder, value []byte) error) error {
 	prefix := store.NewKey(table)
@@ -118,7 +121,8 @@ type position struct {
 	forwardedThrough uint64
 	forwardedAt      time.Time
 	// losses is never modified in place.
-	losses []loss
+	losses        []loss
+	confirmations confirmations
 }
 
 // loss says that a destination no longer has the sequences in (after, through].
@@ -155,7 +159,7 @@ func buildStreamKey(table store.Table, domain string, kind Stream) store.Key {
 }
 
 func (r *streamRow) encode() []byte {
-	row := store.NewEncoder(rowVersion).PutUint(r.cursor).PutUint(r.mark.Epoch).PutUint(r.mark.Sequence).PutUint(r.markSequence).
+	row := store.NewEncoder(streamVersion).PutUint(r.cursor).PutUint(r.mark.Epoch).PutUint(r.mark.Sequence).PutUint(r.markSequence).
 		PutUint(r.settleVersion).PutTime(r.deliveredAt).PutUint(r.forwardedThrough).PutTime(r.forwardedAt).PutUint(uint64(len(r.losses)))
 	for _, each := range r.losses {
 		row.PutUint(each.after).PutUint(each.through).PutTime(each.detectedAt)
@@ -163,11 +167,12 @@ func (r *streamRow) encode() []byte {
 	for _, counted := range []tally{r.rows.backlog, r.rows.deferred} {
 		row.PutInt(int64(counted.recipients)).PutInt(int64(counted.forwards))
 	}
-	return row.PutUint(r.rows.firstSequence).PutUint(r.rows.lastSequence).PutTime(r.rows.firstQueuedAt).Bytes()
+	return r.confirmations.encode(row.PutUint(r.rows.firstSequence).PutUint(r.rows.lastSequence).PutTime(r.rows.firstQueuedAt)).Bytes()
 }
 
 func decodeStreamRow(value []byte) (r streamRow, err error) {
-	row := store.NewDecoder(value, rowVersion)
+	version := store.SelectVersion(value, version1, streamVersion)
+	row := store.NewDecoder(value, version)
 	r.position = position{
 		cursor: row.ReadUint(), mark: Ticket{row.ReadUint(), row.ReadUint()}, markSequence: row.ReadUint(),
 		settleVersion: row.ReadUint(), deliveredAt: row.ReadTime(), forwardedThrough: row.ReadUint(), forwardedAt: row.ReadTime(),
@@ -177,6 +182,9 @@ func decodeStreamRow(value []byte) (r streamRow, err error) {
 	}
 	readTally := func() tally { return tally{int(row.ReadInt()), int(row.ReadInt())} }
 	r.rows = rowSummary{readTally(), readTally(), row.ReadUint(), row.ReadUint(), row.ReadTime()}
+	if version != version1 {
+		r.confirmations = readConfirmations(row)
+	}
 	if err := row.Finish(); err != nil {
 		return r, fmt.Errorf("decode stream: %w", err)
 	}

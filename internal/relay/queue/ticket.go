@@ -80,6 +80,9 @@ type Progress struct {
 	Pending []string
 	// Skipped domains were not sent the message before its lease ended.
 	Skipped []string
+	// Positions has the relay's own domain and each confirmed one, with a position at which its
+	// store has the message, or the zero value.
+	Positions map[string]api.Position
 	// Lost domains confirmed the message, and later showed a mark from before it.
 	Lost []string
 	// LostPeriods has, for each of Lost, the period from the acceptance of the message to the detection of its loss.

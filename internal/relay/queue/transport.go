@@ -2,11 +2,9 @@ package queue
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"time"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
@@ -87,7 +85,7 @@ func selectStream(class envelope.Class, size int64) Stream {
 
 // Content is what a queued message has for all its destinations. It is immutable.
 type Content struct {
-	// Envelope has no Recipients or KeyPackets. Only in StreamLarge is its Data nil.
+	// Envelope has no Recipients, DeliveryIDs or KeyPackets. Only in StreamLarge is its Data nil.
 	// Its Body, if any, stays valid during Transport.Deliver.
 	Envelope envelope.Envelope
 	Ticket   Ticket
@@ -105,55 +103,9 @@ type Content struct {
 type Message struct {
 	*Content
 	RecipientCount int
-	// PackedRecipients has each local part and, if IsSliced, its key packet. Each
-	// field has its length in front, as an unsigned varint.
+	// PackedRecipients has each local part and, if IsSliced, its key packet. Both have their
+	// length in front, as an unsigned varint. A zero byte and a delivery ID may precede a local part.
 	PackedRecipients []byte
-}
-
-// PackRecipients appends the PackedRecipients for the recipients at indexes, or for all if
-// indexes is nil.
-func PackRecipients(buffer []byte, message envelope.Envelope, indexes []int) []byte {
-	count := len(indexes)
-	if indexes == nil {
-		count = len(message.Recipients)
-	}
-	for index := range count {
-		if indexes != nil {
-			index = indexes[index]
-		}
-		local := message.Recipients[index].Local()
-		buffer = append(binary.AppendUvarint(buffer, uint64(len(local))), local...)
-		if message.IsSliced() {
-			buffer = append(binary.AppendUvarint(buffer, uint64(len(message.KeyPackets[index]))), message.KeyPackets[index]...)
-		}
-	}
-	return buffer
-}
-
-// CutField removes a field that has its length in front, as in PackedRecipients.
-func CutField(packed *[]byte) (field []byte, isValid bool) {
-	length, width := binary.Uvarint(*packed)
-	if width <= 0 || length > uint64(len(*packed)-width) {
-		return nil, false
-	}
-	end := width + int(length)
-	field, *packed = (*packed)[width:end:end], (*packed)[end:]
-	return field, true
-}
-
-// Unpack returns the envelope with its recipients, who are in domain.
-func (m Message) Unpack(domain string) envelope.Envelope {
-	message, packed := m.Envelope, m.PackedRecipients
-	if message.Recipients = make([]address.Address, m.RecipientCount); m.IsSliced {
-		message.KeyPackets = make([][]byte, m.RecipientCount)
-	}
-	for index := range message.Recipients {
-		local, _ := CutField(&packed)
-		if message.Recipients[index] = address.Address(string(local) + "@" + domain); m.IsSliced {
-			message.KeyPackets[index], _ = CutField(&packed)
-		}
-	}
-	return message
 }
 
 // Batch is the next messages of one stream. An empty one checks that the destination
@@ -172,6 +124,8 @@ type Batch struct {
 	IsKnownDomain bool
 	// IsPing marks an empty batch whose reply may repeat Previous instead of the stored mark.
 	IsPing bool
+	// KnownEpoch is the running epoch of the destination's lineage that the queue has, or 0.
+	KnownEpoch api.Epoch
 	// GapsIncarnation is the Incarnation of the last reply that had Gaps.
 	GapsIncarnation uint64
 	// ClaimID identifies the destination's latest claim that the queue has.
@@ -220,6 +174,11 @@ type Reply struct {
 	HasMark       bool
 	Mark          Ticket
 	SettleVersion uint64
+	// Epoch is the destination's running epoch. Lineage is set if that differs from Batch.KnownEpoch.
+	Epoch   api.Epoch
+	Lineage api.Lineage
+	// Position is set if this request has stored the batch. A store that has it has the batch.
+	Position api.Position
 	// Incarnation changes whenever the destination may have been restored.
 	Incarnation uint64
 	// Gaps is set, with HasMark, in the reply to a batch whose GapsIncarnation is another.

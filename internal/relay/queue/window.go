@@ -109,6 +109,7 @@ func (q *Queue) WaitForRoom(ctx context.Context) error {
 // addToWindow hands the sections of e to their streams. The caller holds q.mutex.
 func (q *Queue) addToWindow(e *entry, blob store.BlobID, now time.Time) {
 	kind := e.getStream()
+	q.rotateRecent(now)
 	w, item := &q.windows[kind], newLogItem(e, blob)
 	if e.item, w.items = item, append(w.items, item); len(w.items) == 1 {
 		signalWake(q.wakeCheckpoint)
@@ -130,6 +131,7 @@ func (q *Queue) addToWindow(e *entry, blob store.BlobID, now time.Time) {
 		s.sections, s.sectionBytes = append(s.sections, added), s.sectionBytes+added.countBytes()
 		added.position = s.droppedCount + uint64(len(s.sections))
 		s.inWindow.addSection(added, 1)
+		q.recent.addSection(added)
 		if item.pendingCount, item.pendingBytes = item.pendingCount+1, item.pendingBytes+added.countMemoryBytes(); wasEmpty {
 			s.cursor, s.sendAt = item.sequence-1, time.Time{}
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -15,35 +14,13 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// jsonFallbackDuration is how long a relay gets JSON after it has refused a binary request.
-const jsonFallbackDuration = time.Hour
-
 // maxJSONValues bounds a request or response of another relay.
 const maxJSONValues = 32 * api.MaxRecordOperations
 
-func (s *Service) needsJSON(domain string) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return time.Now().Before(s.jsonUntil[domain])
-}
-
-func (s *Service) fallBackToJSON(domain string) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if len(s.jsonUntil) >= maxSilentRelays {
-		clear(s.jsonUntil)
-	}
-	s.jsonUntil[domain] = time.Now().Add(jsonFallbackDuration)
-}
-
-// callRelay sends exchange in the binary encoding, unless the relay at domain reads only JSON.
+// callRelay sends operations in the binary encoding, and a greeting as JSON.
 func (s *Service) callRelay(ctx context.Context, domain string, exchange api.RecordExchange) (peer.Response, error) {
-	if !exchange.IsGreeting && !s.needsJSON(domain) {
-		response, err := s.options.Peers.Call(ctx, domain, peer.KindRecords, encodeOperations(exchange.Operations))
-		if err != nil || response.Status != peer.StatusMalformed {
-			return response, err
-		}
-		s.fallBackToJSON(domain)
+	if !exchange.IsGreeting {
+		return s.options.Peers.Call(ctx, domain, peer.KindRecords, encodeOperations(exchange.Operations))
 	}
 	body, err := json.Marshal(exchange)
 	if err != nil {

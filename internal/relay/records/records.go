@@ -89,8 +89,6 @@ type Service struct {
 	watchers map[record.Key]*watcher
 	// silentUntil has the relays whose last exchange timed out.
 	silentUntil map[string]time.Time
-	// jsonUntil has the relays of releases that lack the binary encoding.
-	jsonUntil map[string]time.Time
 }
 
 // New returns the record store in options.Store.
@@ -104,7 +102,6 @@ func New(options Options) *Service {
 		accountGrowth:     ratelimit.New[address.Address](options.Clock, accountGrowthPerDay, 24*time.Hour),
 		clientGrowth:      ratelimit.New[string](options.Clock, clientGrowthPerDay, 24*time.Hour),
 		watchers:          map[record.Key]*watcher{},
-		jsonUntil:         map[string]time.Time{},
 		silentUntil:       map[string]time.Time{},
 	}
 	s.timers = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableTimers, s.expireRecord)

@@ -13,8 +13,7 @@ import (
 // response. It starts no JSON text. docs/records.md has the layout.
 const binaryVersion = 1
 
-// knownSequenceVersion starts a request in which an operation has a known sequence. A
-// relay that reads only binaryVersion refuses it, and then gets JSON.
+// knownSequenceVersion starts a request in which an operation has a known sequence.
 const knownSequenceVersion = 2
 
 // The flags of an operation or a result.

@@ -1,15 +1,11 @@
 package records
 
 import (
-	"context"
-	"encoding/json"
 	"reflect"
 	"testing"
-	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
-	"example.org/vostok/internal/relay/peer"
 )
 
 var (
@@ -41,31 +37,6 @@ func FuzzDecodeExchange(f *testing.F) {
 			t.Errorf("decoded %d operations and %d results, expected at most %d", len(operations), len(results), api.MaxRecordOperations)
 		}
 	})
-}
-
-// jsonOnlyRelay answers like a release without the binary encoding.
-type jsonOnlyRelay struct{ requestCount int }
-
-func (r *jsonOnlyRelay) Call(_ context.Context, _ string, _ peer.Kind, body []byte) (peer.Response, error) {
-	if r.requestCount++; !json.Valid(body) {
-		return peer.Response{Status: peer.StatusMalformed}, nil
-	}
-	body, err := json.Marshal(api.RecordResults{Results: exampleResults})
-	return peer.Response{Status: peer.StatusOK, Body: body}, err
-}
-
-func TestOlderRelayGetsJSON(t *testing.T) {
-	relay := &jsonOnlyRelay{}
-	service := &Service{options: Options{Peers: relay}, jsonUntil: map[string]time.Time{}}
-	for range 2 {
-		results, err := service.sendExchange(t.Context(), "other.test", api.RecordExchange{Operations: exampleOperations})
-		if err != nil || !reflect.DeepEqual(results, exampleResults) {
-			t.Errorf("results are %+v, %v, expected %+v", results, err, exampleResults)
-		}
-	}
-	if relay.requestCount != 3 {
-		t.Errorf("two exchanges took %d requests, expected 3", relay.requestCount)
-	}
 }
 
 // A relay that reads only version 1 would take the known sequence for the next operation's flags.

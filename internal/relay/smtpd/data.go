@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -68,8 +67,8 @@ func (s *session) receiveMessage(source io.Reader) error {
 	if err != nil {
 		return err
 	}
-	slices.Sort(s.transaction.recipients)
-	message.From, message.Recipients = s.transaction.from, slices.Compact(s.transaction.recipients)
+	message.From = s.transaction.from
+	setRecipients(&message.Envelope, s.transaction.recipients)
 	storeMessage, err := s.policy.prepareMessage(s, message)
 	if err != nil {
 		message.Release(s.ctx)

@@ -2,7 +2,6 @@ package smtpd
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -12,11 +11,18 @@ import (
 	"example.org/vostok/internal/relay/wire"
 )
 
-// SubmitMessage treats data as a transaction of login on the submission server would, and returns
+// SubmitMessage treats request as a transaction of login on the submission server would, and returns
 // the final reply. The caller has authenticated login and reserved the memory.
-func (s *Server) SubmitMessage(ctx context.Context, login address.Address, recipients []address.Address, data []byte) api.MessageResult {
+func (s *Server) SubmitMessage(ctx context.Context, login address.Address, request api.MessageRequest) api.MessageResult {
 	direct := &session{Options: &s.options, policy: s.policy, ctx: ctx, login: login}
-	message := &wire.Message{Envelope: envelope.Envelope{From: login, Recipients: slices.Compact(slices.Sorted(slices.Values(recipients))), Data: data}}
+	message := &wire.Message{Envelope: envelope.Envelope{From: login, Data: request.Message}}
+	recipients := make([]recipient, len(request.Recipients))
+	for index := range recipients {
+		if recipients[index].address = request.Recipients[index]; len(request.DeliveryIDs) > 0 {
+			recipients[index].id = request.DeliveryIDs[index]
+		}
+	}
+	setRecipients(&message.Envelope, recipients)
 	var pending pendingMessage
 	var err error
 	if pending.store, err = s.policy.prepareMessage(direct, message); err == nil {

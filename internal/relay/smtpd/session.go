@@ -1,6 +1,8 @@
 package smtpd
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,8 +13,10 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/wire"
 	"example.org/vostok/internal/stack"
@@ -50,10 +54,28 @@ type session struct {
 	pipeline    pipeline
 }
 
+// recipient is the argument of RCPT. id may be zero.
+type recipient struct {
+	address address.Address
+	id      api.DeliveryID
+}
+
+// setRecipients gives message each address of recipients once, in order. A repeated address keeps
+// an ID if it has any. It reorders recipients.
+func setRecipients(message *envelope.Envelope, recipients []recipient) {
+	slices.SortFunc(recipients, func(a, b recipient) int {
+		return cmp.Or(cmp.Compare(a.address, b.address), bytes.Compare(b.id[:], a.id[:]))
+	})
+	message.Recipients, message.DeliveryIDs = make([]address.Address, 0, len(recipients)), nil
+	for _, each := range slices.CompactFunc(recipients, func(a, b recipient) bool { return a.address == b.address }) {
+		message.AddRecipient(each.address, each.id)
+	}
+}
+
 // transaction is the envelope of the next message.
 type transaction struct {
 	from       address.Address
-	recipients []address.Address
+	recipients []recipient
 	// memory is nil for a short list of recipients.
 	memory    *budget.Reservation
 	stopWatch func()
@@ -170,7 +192,7 @@ func (s *session) runHello(isExtended bool, name string) error {
 	s.isGreeted = true
 	lines := []string{s.Domain}
 	if isExtended {
-		lines = append(lines, "PIPELINING", "8BITMIME", "ENHANCEDSTATUSCODES", "CHUNKING",
+		lines = append(lines, "PIPELINING", "8BITMIME", "ENHANCEDSTATUSCODES", "CHUNKING", api.DeliveryIDKeyword,
 			fmt.Sprint("SIZE ", s.MaxMessageBytes), fmt.Sprint("LIMITS RCPTMAX=", MaxRecipients))
 		if !s.conn.HasTLS() {
 			lines = append(lines, "STARTTLS")
@@ -249,6 +271,19 @@ func (s *session) runMail(arguments string) error {
 	return err
 }
 
+// parseRecipientParameters returns the zero ID if parameters has none.
+func parseRecipientParameters(parameters []string) (id api.DeliveryID, err error) {
+	for _, parameter := range parameters {
+		value, isID := strings.CutPrefix(parameter, api.DeliveryIDKeyword+"=")
+		if !isID {
+			return id, newReply(555, fmt.Sprintf("5.5.4 unknown parameter %.40s", parameter))
+		} else if id, err = api.ParseDeliveryID(value); err != nil {
+			return id, newReply(501, fmt.Sprintf("5.5.4 %s needs %d hexadecimal digits", api.DeliveryIDKeyword, 2*api.DeliveryIDSize))
+		}
+	}
+	return id, nil
+}
+
 func (s *session) runRecipient(arguments string) error {
 	current := s.transaction
 	path, parameters, err := parsePath(arguments, "TO:")
@@ -257,15 +292,16 @@ func (s *session) runRecipient(arguments string) error {
 		return newReply(503, "5.5.1 RCPT must follow MAIL")
 	case err != nil:
 		return err
-	case len(parameters) > 0:
-		return newReply(555, fmt.Sprintf("5.5.4 unknown parameter %.40s", parameters[0]))
 	case len(current.recipients) == MaxRecipients:
 		return newReply(452, fmt.Sprintf("4.5.3 a transaction has at most %d recipients", MaxRecipients))
 	case strings.EqualFold(path, "Postmaster"): // RFC 5321 section 4.1.1.3
 		path = notice.Sender(s.Domain).String()
 	}
-	recipient, err := s.policy.parseRecipient(s, strings.Clone(path)) // The copy does not keep the line in memory.
-	if err != nil {
+	var added recipient
+	if added.id, err = parseRecipientParameters(parameters); err != nil {
+		return err
+	}
+	if added.address, err = s.policy.parseRecipient(s, strings.Clone(path)); err != nil { // The copy does not keep the line in memory.
 		return err
 	}
 	if len(current.recipients) == maxUnchargedRecipients {
@@ -276,7 +312,7 @@ func (s *session) runRecipient(arguments string) error {
 		}
 		current.stopWatch = s.conn.Watch(current.memory)
 	}
-	current.recipients = append(current.recipients, recipient)
+	current.recipients = append(current.recipients, added)
 	s.addReply(replyOK)
 	return nil
 }

@@ -107,16 +107,29 @@ func (submissionPolicy) parseRecipient(_ *session, path string) (address.Address
 	return address.Address(`"` + dsn.SanitizeText(path) + `"`), nil
 }
 
-// splitMalformed separates the results of parseRecipient that are no valid addresses.
-func splitMalformed(recipients []address.Address) (valid []address.Address, refusals []queue.Outcome) {
-	for _, recipient := range recipients {
-		if strings.HasPrefix(recipient.String(), `"`) {
-			refusals = append(refusals, queue.Outcome{Recipient: recipient, Result: malformedResult})
-		} else {
-			valid = append(valid, recipient)
+// removeRecipients returns message without the recipients that isRemoved accepts.
+func removeRecipients(message envelope.Envelope, isRemoved func(address.Address) bool) envelope.Envelope {
+	if !slices.ContainsFunc(message.Recipients, isRemoved) {
+		return message
+	}
+	var keptIndexes []int
+	for index, recipient := range message.Recipients {
+		if !isRemoved(recipient) {
+			keptIndexes = append(keptIndexes, index)
 		}
 	}
-	return valid, refusals
+	return message.SelectRecipients(keptIndexes...)
+}
+
+// splitMalformed separates the results of parseRecipient that are no valid addresses.
+func splitMalformed(message envelope.Envelope) (valid envelope.Envelope, refusals []queue.Outcome) {
+	isMalformed := func(recipient address.Address) bool { return strings.HasPrefix(recipient.String(), `"`) }
+	for _, recipient := range message.Recipients {
+		if isMalformed(recipient) {
+			refusals = append(refusals, queue.Outcome{Recipient: recipient, Result: malformedResult})
+		}
+	}
+	return removeRecipients(message, isMalformed), refusals
 }
 
 var malformedResult = envelope.Result{Status: envelope.Refused, Code: 501, Reason: "5.1.3 malformed recipient"}
@@ -132,17 +145,16 @@ func (submissionPolicy) prepareMessage(s *session, received *wire.Message) (stor
 	if err := s.Gate.AdmitRecipients(s.ctx, s.login, len(message.Recipients)); err != nil {
 		return nil, err
 	}
-	if index := slices.Index(message.Recipients, notice.Sender(s.Domain)); index >= 0 && s.HandlePostmasterMail != nil {
+	if postmaster := notice.Sender(s.Domain); slices.Contains(message.Recipients, postmaster) && s.HandlePostmasterMail != nil {
 		// Nothing that the postmaster acts on is large enough to have a body handle.
 		if !message.HasBody() {
 			if err := s.HandlePostmasterMail(s.ctx, s.login, message.Data); err != nil {
 				return nil, err
 			}
 		}
-		message.Recipients = slices.Delete(message.Recipients, index, index+1)
+		message = removeRecipients(message, func(recipient address.Address) bool { return recipient == postmaster })
 	}
-	var refusals []queue.Outcome
-	message.Recipients, refusals = splitMalformed(message.Recipients)
+	message, refusals := splitMalformed(message)
 	terms := queue.Terms{Owner: s.login, IsTracked: true, Origin: queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}}
 	return func(tx *store.Tx) (*reply, error) {
 		err := s.Accounts.CheckAccess(tx, terms.Owner)

@@ -1,0 +1,278 @@
+// Package deliveries answers an account's questions about its deliveries.
+//
+// Start at Service.Answer. It asks the holder, then the queue, and then the destination. Mail moves
+// in that order too, so a delivery that is on its way is never absent. See docs/delivery.md.
+package deliveries
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/federation"
+	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	// A domain that is silent for probeTimeout is down, and a query that takes until answerTimeout is
+	// to be repeated. Both count from the start of the request, and bound its duration.
+	probeTimeout, answerTimeout = 3 * time.Second, 5 * time.Second
+	// A device is told to ask again after a random time between retryDelay and twice that.
+	retryDelay = 5 * time.Second
+	// codeTooLarge is the SMTP reply to a message above the size limit (RFC 1870 section 6.1).
+	codeTooLarge = 552
+)
+
+// Queue is the part of queue.Queue that knows about deliveries and destinations.
+type Queue interface {
+	FindDeliveries(ctx context.Context, owner address.Address, queries []api.DeliveryQuery) ([][]queue.DeliveryState, error)
+	GetDomain(domain string) api.DomainReport
+	CheckDomain(ctx context.Context, domain string) api.DomainReport
+	ExpireDomainState(domain string)
+}
+
+// Options are the dependencies of a Service. Only FindHeld is optional.
+type Options struct {
+	// Domain is the relay's own domain.
+	Domain string
+	Store  *store.Store
+	Queue  Queue
+	// FindHeld returns api.DeliveryWait for each ID that the relay holds for owner, and the zero
+	// answer for the others. It may return nil if it holds none.
+	FindHeld func(ctx context.Context, owner address.Address, queries []api.DeliveryQuery) ([][]api.DeliveryAnswer, error)
+	// FindStored answers for the relay's own mailboxes, and QueryRelay for those of another relay.
+	FindStored func(ctx context.Context, queries []api.DeliveryQuery) ([][]api.DeliveryAnswer, error)
+	QueryRelay func(ctx context.Context, domain string, knownEpoch api.Epoch, queries []api.DeliveryQuery) (federation.QueryResult, error)
+}
+
+// Service is safe for concurrent use.
+type Service struct{ options Options }
+
+// New returns a Service.
+func New(options Options) *Service { return &Service{options} }
+
+// question is one ID of a request that the relay has neither queued nor held.
+type question struct {
+	query  *api.DeliveryQuery
+	id     api.DeliveryID
+	state  queue.DeliveryState
+	answer *api.DeliveryAnswer
+}
+
+// domainTask is the part of a request that concerns one domain.
+type domainTask struct {
+	domain    string
+	questions []question
+	report    api.DomainReport
+	err       error
+}
+
+// Answer returns the Domains and Answers for request, which must be valid.
+func (s *Service) Answer(ctx context.Context, owner address.Address, request api.DeliveryRequest) (api.DeliveryReport, error) {
+	tasks := make(map[string]*domainTask, len(request.Domains))
+	for domain := range request.Domains {
+		tasks[domain] = &domainTask{domain: domain}
+	}
+	answers, err := s.findPending(ctx, owner, request.Queries, tasks)
+	if err != nil {
+		return api.DeliveryReport{}, err
+	}
+	s.runTasks(ctx, tasks)
+	report, hasAbsent := api.DeliveryReport{Domains: make(map[string]api.DomainReport, len(tasks)), Answers: answers}, false
+	for domain, task := range tasks {
+		if task.err != nil {
+			return api.DeliveryReport{}, task.err
+		}
+		if task.report.Lineage.GetEpoch() == request.Domains[domain] {
+			task.report.Lineage = nil
+		}
+		report.Domains[domain] = task.report
+		for _, each := range task.questions {
+			hasAbsent = hasAbsent || each.answer.Status == api.DeliveryAbsent
+		}
+	}
+	if hasAbsent { // A leader that has been replaced does not know what its successor has queued.
+		err = s.options.Store.View(ctx, func(store.Reader) error { return nil })
+	}
+	return report, err
+}
+
+// findPending returns the answers for the IDs that are held or queued, and adds the others to tasks.
+func (s *Service) findPending(ctx context.Context, owner address.Address, queries []api.DeliveryQuery, tasks map[string]*domainTask) (answers [][]api.DeliveryAnswer, err error) {
+	if len(queries) == 0 {
+		return nil, nil
+	}
+	var held [][]api.DeliveryAnswer
+	if s.options.FindHeld != nil {
+		if held, err = s.options.FindHeld(ctx, owner, queries); err != nil {
+			return nil, err
+		}
+	}
+	states, err := s.options.Queue.FindDeliveries(ctx, owner, queries)
+	if err != nil {
+		return nil, err
+	}
+	answers = make([][]api.DeliveryAnswer, len(queries))
+	for index := range queries {
+		query, domain := &queries[index], queries[index].Address.Domain()
+		if answers[index] = make([]api.DeliveryAnswer, len(query.IDs)); held != nil {
+			copy(answers[index], held[index])
+		}
+		if tasks[domain] == nil {
+			tasks[domain] = &domainTask{domain: domain}
+		}
+		for idIndex, state := range states[index] {
+			switch answer := &answers[index][idIndex]; {
+			case answer.Status != "":
+			case state.IsQueued:
+				*answer = api.DeliveryAnswer{Status: api.DeliveryWait, Cause: api.CauseQueued, Reason: formatFailure(state.Failure)}
+			default:
+				tasks[domain].questions = append(tasks[domain].questions, question{query, query.IDs[idIndex], state, answer})
+			}
+		}
+	}
+	return answers, nil
+}
+
+// runTasks completes tasks. Only those that need the network get a goroutine.
+func (s *Service) runTasks(ctx context.Context, tasks map[string]*domainTask) {
+	var remote []*domainTask
+	for _, task := range tasks {
+		if task.domain == s.options.Domain {
+			continue
+		}
+		if task.report = s.options.Queue.GetDomain(task.domain); task.report.State == api.DomainUnknown || len(task.answerLocally()) > 0 {
+			remote = append(remote, task)
+		}
+	}
+	if len(remote) > 0 {
+		probeCtx, cancelProbes := context.WithTimeout(ctx, probeTimeout)
+		defer cancelProbes()
+		queryCtx, cancelQueries := context.WithTimeout(ctx, answerTimeout)
+		defer cancelQueries()
+		var running sync.WaitGroup
+		defer running.Wait()
+		for _, task := range remote {
+			running.Go(func() { s.askRelay(probeCtx, queryCtx, task) })
+		}
+	}
+	if task := tasks[s.options.Domain]; task != nil {
+		s.askMailboxes(ctx, task)
+	}
+}
+
+func (s *Service) askMailboxes(ctx context.Context, task *domainTask) {
+	if len(task.questions) > 0 {
+		var answers [][]api.DeliveryAnswer
+		if answers, task.err = s.options.FindStored(ctx, buildQueries(task.questions)); task.err == nil {
+			applyAnswers(task.questions, answers)
+		}
+	}
+	task.report = api.DomainReport{State: api.DomainUp, Lineage: s.options.Store.GetLineage()}
+}
+
+func (s *Service) askRelay(probeCtx, queryCtx context.Context, task *domainTask) {
+	task.report = s.options.Queue.CheckDomain(probeCtx, task.domain)
+	open := task.answerLocally()
+	if len(open) == 0 {
+		return
+	}
+	result, err := s.options.QueryRelay(queryCtx, task.domain, task.report.Lineage.GetEpoch(), buildQueries(open))
+	switch {
+	case err == nil && result.Lineage != nil:
+		s.options.Queue.ExpireDomainState(task.domain)
+		task.report.Lineage = result.Lineage
+		// The other answers rest on the earlier lineage.
+		setRetryAfter(task.answerLocally())
+		applyAnswers(open, result.Answers)
+	case err == nil:
+		applyAnswers(open, result.Answers)
+	case federation.IsBusy(err):
+		setRetryAfter(open)
+	default:
+		if s.options.Queue.ExpireDomainState(task.domain); probeCtx.Err() == nil {
+			task.report = s.options.Queue.CheckDomain(probeCtx, task.domain)
+		}
+		setRetryAfter(task.answerLocally())
+	}
+}
+
+// answerLocally sets the answers that follow from task.report, and returns the other questions.
+func (t *domainTask) answerLocally() (open []question) {
+	for _, each := range t.questions {
+		switch state := t.report.State; {
+		case state == api.DomainUnknown:
+			setRetryAfter([]question{each})
+		case state == api.DomainDown:
+			each.setAnswer(api.DeliveryAnswer{Status: api.DeliveryWait, Cause: api.CauseDomainDown})
+		case state == api.DomainForeign && each.query.IsFlagged:
+			each.setAnswer(api.DeliveryAnswer{Status: api.DeliveryWait, Cause: api.CauseForeignServer})
+		case state == api.DomainForeign:
+			each.setAnswer(api.DeliveryAnswer{Status: api.DeliveryAbsent})
+		case t.report.Lineage.Contains(each.state.Position):
+			each.setAnswer(api.DeliveryAnswer{Status: api.DeliveryStored, Position: each.state.Position})
+		default:
+			open = append(open, each)
+		}
+	}
+	return open
+}
+
+// setAnswer combines what the destination says, or what its state implies, with what the queue knows.
+func (q question) setAnswer(answer api.DeliveryAnswer) {
+	switch failure := q.state.Failure; {
+	case answer.Status == api.DeliveryStored || answer.Status == api.DeliveryFetched:
+	case answer.Status == api.DeliveryRetryAfter:
+		answer.RetryAfter = api.Duration(retryDelay + rand.N(retryDelay))
+	case q.state.IsHandedOver && !q.query.IsFlagged && answer.Cause != api.CauseDomainDown:
+		answer = api.DeliveryAnswer{Status: api.DeliveryHandedOver}
+	case failure.Status == envelope.Refused:
+		if answer.Reason = formatFailure(failure); answer.Cause == api.CauseNoMailbox || answer.Cause == api.CauseMailboxFull {
+			break
+		}
+		// Some servers refuse mail for a full mailbox with the same code.
+		if answer.Cause = api.CauseRefused; failure.Code == codeTooLarge && failure.GetEnhancedStatus() != "5.2.2" {
+			answer.Cause = api.CauseTooLarge
+		}
+	}
+	*q.answer = answer
+}
+
+func setRetryAfter(questions []question) {
+	for _, each := range questions {
+		each.setAnswer(api.DeliveryAnswer{Status: api.DeliveryRetryAfter})
+	}
+}
+
+// buildQueries joins consecutive questions about one address.
+func buildQueries(questions []question) (queries []api.DeliveryQuery) {
+	for index, each := range questions {
+		if index == 0 || questions[index-1].query != each.query {
+			queries = append(queries, api.DeliveryQuery{Address: each.query.Address})
+		}
+		queries[len(queries)-1].IDs = append(queries[len(queries)-1].IDs, each.id)
+	}
+	return queries
+}
+
+// applyAnswers takes the answers to the result of buildQueries.
+func applyAnswers(questions []question, answers [][]api.DeliveryAnswer) {
+	for _, list := range answers {
+		for _, answer := range list {
+			questions[0].setAnswer(answer)
+			questions = questions[1:]
+		}
+	}
+}
+
+func formatFailure(failure envelope.Result) string {
+	if failure.Code == 0 {
+		return ""
+	}
+	return failure.String()
+}

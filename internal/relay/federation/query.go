@@ -1,0 +1,185 @@
+package federation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	queryVersion = 1
+	// maxQueryBytes fits api.MaxDeliveryIDs queries with the longest local parts.
+	maxQueryBytes = api.MaxDeliveryIDs*(address.MaxLength+2*api.DeliveryIDSize) + 1<<10
+	// An operator may ask about queryBurst IDs at once, and as many per queryPeriod.
+	queryBurst, queryPeriod = 4 * api.MaxDeliveryIDs, 4 * time.Second
+	// A request with more than maxSmallQueryIDs is a scan. maxConcurrentScans of them run at a
+	// time, and none while full batches of mail are waiting.
+	maxSmallQueryIDs, maxConcurrentScans = 64, 2
+)
+
+// wireAnswers lists the answers that a destination can give. Their indexes are wire format.
+var wireAnswers = []api.DeliveryAnswer{
+	{Status: api.DeliveryAbsent}, {Status: api.DeliveryStored}, {Status: api.DeliveryFetched},
+	{Status: api.DeliveryWait, Cause: api.CauseNoMailbox}, {Status: api.DeliveryWait, Cause: api.CauseMailboxFull}, {Status: api.DeliveryRetryAfter},
+}
+
+var (
+	sentQueryCount     = counter.New("queries_sent", "Delivery IDs that the relay has asked other relays about.")
+	answeredQueryCount = counter.New("queries_answered", "Delivery IDs that the relay has looked up for other relays.")
+
+	errQueriesBusy = &requestError{peer.StatusUnavailable, "too busy for queries, try again later"}
+)
+
+// QueryResult is a relay's response to queries.
+type QueryResult struct {
+	// Answers is as in api.DeliveryReport.
+	Answers [][]api.DeliveryAnswer
+	// Lineage is nil if its running epoch is the known one.
+	Lineage api.Lineage
+}
+
+// QueryDeliveries asks the relay of domain, which has all addresses of queries, on a link.
+func (t *Transport) QueryDeliveries(ctx context.Context, domain string, knownEpoch api.Epoch, queries []api.DeliveryQuery) (QueryResult, error) {
+	current, err := t.getRoute(ctx, domain)
+	if err != nil {
+		return QueryResult{}, err
+	}
+	sentQueryCount.Add(countIDs(queries))
+	body, err := t.callPeer(ctx, current.host, peer.KindQuery, peer.Payload{Head: encodeQueries(domain, knownEpoch, queries)})
+	if err != nil {
+		return QueryResult{}, err
+	}
+	return decodeQueryResult(body, queries)
+}
+
+// IsBusy reports whether err is the answer of a running relay that has declined a request for now.
+func IsBusy(err error) bool { return errors.Is(err, errNativeRefusal) }
+
+func countIDs(queries []api.DeliveryQuery) (idCount int) {
+	for _, query := range queries {
+		idCount += len(query.IDs)
+	}
+	return idCount
+}
+
+func (r *Receiver) handleQuery(ctx context.Context, request peer.Request) ([]byte, error) {
+	if r.options.FindDeliveries == nil {
+		return nil, errQueriesBusy
+	} else if request.Length > maxQueryBytes {
+		return nil, &requestError{peer.StatusTooLarge, fmt.Sprintf("a query has at most %d bytes", maxQueryBytes)}
+	}
+	body, err := request.ReadBody()
+	if err != nil {
+		return nil, errIncomplete
+	}
+	domain, knownEpoch, queries, err := decodeQueries(body)
+	if err != nil {
+		return nil, wrapMalformed(err)
+	} else if domain != r.options.Domain {
+		return nil, r.newForeignDomainError()
+	}
+	idCount := countIDs(queries)
+	if idCount > maxSmallQueryIDs {
+		if !r.backlogCommits.TryAcquire(1) {
+			return nil, errQueriesBusy
+		}
+		if r.backlogCommits.Release(1); !r.queryScans.TryAcquire(1) {
+			return nil, errQueriesBusy
+		}
+		defer r.queryScans.Release(1)
+	}
+	if !r.queryRate.Allow(address.GetRegisteredDomain(request.Sender), idCount) {
+		return nil, errQueriesBusy
+	}
+	answers, err := r.options.FindDeliveries(ctx, queries)
+	if err != nil {
+		return nil, err
+	}
+	answeredQueryCount.Add(idCount)
+	return encodeQueryResult(answers, r.options.Store.GetLineage(), knownEpoch), nil
+}
+
+func encodeQueries(domain string, knownEpoch api.Epoch, queries []api.DeliveryQuery) []byte {
+	fields := store.NewEncoder(queryVersion).PutString(domain).PutUint(uint64(knownEpoch)).PutUint(uint64(len(queries)))
+	var packed []byte
+	for _, query := range queries {
+		packed = packed[:0]
+		for _, id := range query.IDs {
+			packed = append(packed, id[:]...)
+		}
+		fields.PutString(query.Address.Local()).PutBytes(packed)
+	}
+	return fields.Bytes()
+}
+
+// decodeQueries does not validate addresses: a malformed one matches no account.
+func decodeQueries(body []byte) (domain string, knownEpoch api.Epoch, queries []api.DeliveryQuery, _ error) {
+	fields := store.NewDecoder(body, queryVersion)
+	domain, knownEpoch = fields.ReadString(), api.Epoch(fields.ReadUint())
+	idCount := 0
+	for index := range fields.ReadCount() {
+		local, packed := fields.ReadString(), fields.ReadSharedBytes()
+		if idCount += len(packed) / api.DeliveryIDSize; idCount > api.MaxDeliveryIDs || len(local)+len(domain) >= address.MaxLength {
+			return "", 0, nil, fmt.Errorf("request has more than %d IDs, or an address that is too long", api.MaxDeliveryIDs)
+		} else if len(packed) == 0 || len(packed)%api.DeliveryIDSize != 0 {
+			return "", 0, nil, fmt.Errorf("query %d has %d bytes of IDs, expected a positive multiple of %d", index, len(packed), api.DeliveryIDSize)
+		}
+		query := api.DeliveryQuery{Address: address.Address(local + "@" + domain)}
+		for id := range slices.Chunk(packed, api.DeliveryIDSize) {
+			query.IDs = append(query.IDs, api.DeliveryID(id))
+		}
+		queries = append(queries, query)
+	}
+	if err := fields.Finish(); err != nil {
+		return "", 0, nil, fmt.Errorf("malformed query: %w", err)
+	}
+	return domain, knownEpoch, queries, nil
+}
+
+// encodeQueryResult writes one position, since all answers are from one view.
+func encodeQueryResult(answers [][]api.DeliveryAnswer, lineage api.Lineage, knownEpoch api.Epoch) []byte {
+	var position api.Position
+	var codes []byte
+	for _, answer := range slices.Concat(answers...) {
+		if answer.Position.Epoch != 0 {
+			position = answer.Position
+		}
+		code := slices.Index(wireAnswers, api.DeliveryAnswer{Status: answer.Status, Cause: answer.Cause})
+		if code < 0 {
+			code = len(wireAnswers) - 1
+		}
+		codes = append(codes, byte(code))
+	}
+	return putLineage(putPosition(store.NewEncoder(queryVersion), position), lineage, knownEpoch).PutBytes(codes).Bytes()
+}
+
+func decodeQueryResult(body []byte, queries []api.DeliveryQuery) (QueryResult, error) {
+	fields := store.NewDecoder(body, queryVersion)
+	position := readPosition(fields)
+	result := QueryResult{Answers: make([][]api.DeliveryAnswer, len(queries)), Lineage: readLineage(fields)}
+	codes := fields.ReadSharedBytes()
+	if err := fields.Finish(); err != nil {
+		return QueryResult{}, fmt.Errorf("malformed response: %w", err)
+	} else if len(codes) != countIDs(queries) || slices.ContainsFunc(codes, func(code byte) bool { return int(code) >= len(wireAnswers) }) {
+		return QueryResult{}, fmt.Errorf("response has %d answers, expected %d known ones", len(codes), countIDs(queries))
+	}
+	for index, query := range queries {
+		for _, code := range codes[:len(query.IDs)] {
+			answer := wireAnswers[code]
+			if answer.Status == api.DeliveryStored {
+				answer.Position = position
+			}
+			result.Answers[index] = append(result.Answers[index], answer)
+		}
+		codes = codes[len(query.IDs):]
+	}
+	return result, nil
+}
