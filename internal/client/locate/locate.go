@@ -45,7 +45,7 @@ func (s *Service) Reconcile(ctx context.Context, force bool) (next time.Time, er
 		return time.Time{}, err
 	}
 	defer unlock()
-	if err := s.lookUpAllIfRequested(ctx); err != nil {
+	if err := cmp.Or(s.lookUpAllIfRequested(ctx), s.lookUpRequested(ctx)); err != nil {
 		return time.Time{}, err
 	}
 	causes, lookups, err := s.listCauses(ctx)
@@ -57,7 +57,7 @@ func (s *Service) Reconcile(ctx context.Context, force bool) (next time.Time, er
 	if len(due) == 0 && len(lookups) == storedCount {
 		return next, nil
 	}
-	if err := s.lookUpContacts(ctx, due); err != nil {
+	if err := s.lookUpContacts(ctx, due, true); err != nil {
 		return time.Time{}, err
 	}
 	for _, contact := range due {
@@ -65,6 +65,18 @@ func (s *Service) Reconcile(ctx context.Context, force bool) (next time.Time, er
 	}
 	_, next = lookups.Plan(causes, false, start)
 	return next, s.Store.Update(ctx, func(tx *store.Tx) error { return profile.SaveJSONState(tx, stateName, lookups) })
+}
+
+// lookUpRequested makes the lookups of store.Tx.RequestLookup.
+func (s *Service) lookUpRequested(ctx context.Context) error {
+	requested, err := profile.Read(s.Profile, (*store.Tx).ListLookupRequests)
+	if err != nil || len(requested) == 0 {
+		return err
+	}
+	if err := s.lookUpContacts(ctx, requested, false); err != nil {
+		return err
+	}
+	return s.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteLookupRequests(requested) })
 }
 
 func (s *Service) listCauses(ctx context.Context) (causes map[profile.Fingerprint]int64, lookups ledger.Lookups, err error) {
@@ -128,8 +140,8 @@ func countAddresses(contact store.Contact, domain string) (count int) {
 }
 
 // lookUpContacts asks one record relay per contact, and the next one only if that has
-// no newer list.
-func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fingerprint) error {
+// no newer list. Without isThorough, a record of the known version ends the lookup too.
+func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fingerprint, isThorough bool) error {
 	queries, err := profile.Read(s.Profile, func(tx *store.Tx) ([]query, error) { return listQueries(tx, fingerprints) })
 	if err != nil || len(queries) == 0 {
 		return err
@@ -152,7 +164,7 @@ func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fin
 			if err != nil {
 				return profile.RelayFailure{Err: fmt.Errorf("look up contacts: %w", err)}
 			}
-			unresolved, err := s.applyResults(ctx, batch, results)
+			unresolved, err := s.applyResults(ctx, batch, results, isThorough)
 			if err != nil {
 				return err
 			}
@@ -165,7 +177,7 @@ func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fin
 
 // applyResults merges the newer certificates, and returns the other queries that
 // have a record relay left, without the one that they have asked.
-func (s *Service) applyResults(ctx context.Context, batch []query, results []api.RecordResult) (unresolved []query, err error) {
+func (s *Service) applyResults(ctx context.Context, batch []query, results []api.RecordResult, isThorough bool) (unresolved []query, err error) {
 	var found []*cert.Certificate
 	for index, query := range batch {
 		if sealed := results[index].Record; sealed != nil && locator.GetVersion(*sealed) > query.version {
@@ -173,6 +185,8 @@ func (s *Service) applyResults(ctx context.Context, batch []query, results []api
 				found = append(found, certificate)
 				continue
 			}
+		} else if sealed != nil && !isThorough && locator.GetVersion(*sealed) == query.version {
+			continue
 		}
 		if query.locator.Relays = query.locator.Relays[1:]; len(query.locator.Relays) > 0 {
 			unresolved = append(unresolved, query)

@@ -21,7 +21,7 @@ import (
 // Once a working relay has answered, the others get this much more real time.
 const (
 	// workingRelayTimeout exceeds the time for which a relay probes a silent domain.
-	workingRelayTimeout = 2 * profile.StragglerTimeout
+	workingRelayTimeout = profile.StragglerTimeout + time.Second
 	failingRelayTimeout = time.Second
 )
 
@@ -31,9 +31,9 @@ var errStraggler = errors.New("no answer in time, while another relay answered")
 type Question struct {
 	ledger.ListedAddress
 	ID api.DeliveryID
-	// Via is the user's address that the delivery went through, or empty. If that is draining, its relay is asked
-	// too. It gets no other question, and so learns nothing about the user's later mail.
-	Via profile.Address
+	// ExtraRoutes has the user's draining addresses whose relays are asked too, such as the one that the
+	// delivery went through. They get no other question, and so learn nothing about the user's later mail.
+	ExtraRoutes []profile.Address
 }
 
 // Request is the argument of Ask.
@@ -98,14 +98,15 @@ func Ask(ctx context.Context, c *profile.Profile, request Request) (Result, erro
 			err = errors.Join(err, c.RecordRelayResult(ctx, route.mailbox.Address, route.err))
 		}
 	}
-	if err != nil || !hasAnswer {
+	// After a deadline, the answers that have arrived still count.
+	if err != nil || !hasAnswer || errors.Is(ctx.Err(), context.Canceled) {
 		return result, cmp.Or(err, ctx.Err(), error(profile.RelayFailure{Err: fmt.Errorf("ask about deliveries: %w", errors.Join(failures...))}))
 	}
 	changed := mergeReports(routes, result.Domains)
 	if maps.Copy(result.Domains, changed); len(changed) == 0 {
-		return result, ctx.Err()
+		return result, nil
 	}
-	return result, c.Store.Update(ctx, func(tx *store.Tx) error { return tx.PutDomains(changed) })
+	return result, c.Store.Update(context.WithoutCancel(ctx), func(tx *store.Tx) error { return tx.PutDomains(changed) })
 }
 
 func planRoutes(tx *store.Tx, request Request) (routes []*route, err error) {
@@ -120,7 +121,7 @@ func planRoutes(tx *store.Tx, request Request) (routes []*route, err error) {
 		}
 		next := &route{mailbox: mailbox}
 		for index, question := range request.Questions {
-			if !mailbox.Draining || question.Via == mailbox.Address {
+			if !mailbox.Draining || slices.Contains(question.ExtraRoutes, mailbox.Address) {
 				next.indexes = append(next.indexes, index)
 			}
 		}
