@@ -279,19 +279,18 @@ func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queu
 	}
 	return s.modifyState(tx, forward.owner, func(current *state) error {
 		for _, outcome := range outcomes {
-			index := slices.IndexFunc(current.targets, func(entry target) bool {
-				return entry.address == outcome.Recipient && entry.generation <= forward.generation
-			})
-			if index < 0 {
-				continue
-			}
-			entry := &current.targets[index]
-			if outcome.Result.Status == envelope.Refused && current.isOverride {
-				tx.OnCommit(func() { refusalCount.Add(1) })
-			}
-			wasWindowFull := entry.isWindowFull()
-			if entry.applyResult(outcome, forward); wasWindowFull && !entry.isWindowFull() && entry.hasBacklog() {
-				s.scheduleBacklog(tx, current)
+			for index := range current.targets {
+				entry := &current.targets[index]
+				if entry.generation > forward.generation || entry.address != outcome.Recipient && (outcome.Recipient != "" || entry.pendingCount == 0) {
+					continue
+				}
+				if outcome.Result.Status == envelope.Refused && current.isOverride {
+					tx.OnCommit(func() { refusalCount.Add(1) })
+				}
+				wasWindowFull := entry.isWindowFull()
+				if entry.applyResult(outcome, forward); wasWindowFull && !entry.isWindowFull() && entry.hasBacklog() {
+					s.scheduleBacklog(tx, current)
+				}
 			}
 		}
 		return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
@@ -223,6 +224,7 @@ func (f *fixture) readText(ctx context.Context, message envelope.Envelope) (text
 
 func (f *fixture) receiveBatch(r *remote, batch Batch, texts []string) Reply {
 	stored := &r.replies[batch.Stream]
+	var position api.Position
 	if len(batch.Messages) > 0 && (r.lacksMarks || r.isUnknown || stored.Mark == batch.Previous) {
 		reply := Reply{MessageCount: len(batch.Messages), IsUnknownDomain: r.isUnknown}
 		for index, message := range batch.Messages {
@@ -231,6 +233,7 @@ func (f *fixture) receiveBatch(r *remote, batch Batch, texts []string) Reply {
 		if r.lacksMarks || r.isUnknown {
 			return reply
 		}
+		position = api.Position{Epoch: api.Epoch(r.incarnation), Sequence: uint64(r.batchCount)}
 		*stored = Reply{Mark: batch.Messages[len(batch.Messages)-1].Ticket, SettleVersion: batch.SettleVersion, Exceptions: reply.Exceptions}
 	}
 	reply := *stored
@@ -239,6 +242,11 @@ func (f *fixture) receiveBatch(r *remote, batch Batch, texts []string) Reply {
 	}
 	reply.HasMark, reply.IsUnknownDomain, reply.MessageCount = !r.lacksMarks && !r.isUnknown, r.isUnknown, len(batch.Messages)
 	reply.Incarnation, reply.HasForwardedAll = r.incarnation, r.isDone && len(batch.Messages) == 0
+	if reply.HasMark {
+		if reply.Position, reply.Epoch = position, api.Epoch(r.incarnation); reply.Epoch != batch.KnownEpoch {
+			reply.Lineage = api.Lineage{{Epoch: reply.Epoch}}
+		}
+	}
 	return reply
 }
 

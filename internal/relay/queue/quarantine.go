@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
@@ -81,6 +82,8 @@ func (q *Queue) retryQuarantined(ctx context.Context, sequence uint64) error {
 		if err == nil && readErr == nil {
 			e.terms.IsTracked = false // Its receipt is gone.
 			err = q.refuseSections(tx, e, purgedDomains)
+		} else if err == nil && e.terms.Origin.Kind == KindDrain { // A submitter asks by ID instead.
+			err = q.reportOutcomes(tx, e, envelope.Envelope{Recipients: []address.Address{""}}, []envelope.Result{NewDamageResult(store.ErrBlobLost)}, deferralNone)
 		}
 		if err != nil {
 			return err

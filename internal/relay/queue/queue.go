@@ -72,6 +72,8 @@ type Origin struct {
 
 // Outcome is the result of an attempt for one recipient.
 type Outcome struct {
+	// Recipient is empty in the refusal of a forward whose recipients were lost with its data. It then
+	// stands for all who have had no final outcome.
 	Recipient address.Address
 	Result    envelope.Result
 	// WasDeferred is true if the recipient's previous outcome was Deferred.

@@ -135,8 +135,7 @@ func TestStatsCountAQuarantinedForward(t *testing.T) {
 	})
 }
 
-// Its drain keeps the message, and counts it as unconfirmed until the target changes.
-func TestKnownIssueAbandonedForwardGetsNoOutcome(t *testing.T) {
+func TestAbandonedForwardIsRefused(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.quarantineEntry(buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice), Terms{Owner: sender, Origin: Origin{KindDrain, []byte("unreadable")}})
 		f.requireNoError(f.store.GetDisk().Scrub(t.Context()))
@@ -144,8 +143,9 @@ func TestKnownIssueAbandonedForwardGetsNoOutcome(t *testing.T) {
 		f.requireNoError(err)
 		time.Sleep(time.Hour)
 		f.requireEmpty()
-		outcomes := f.formatOutcomes("unreadable", alice)
-		knownissue.ExpectFailure(t, outcomes == "[refused]", "the outcomes are %s, expected one refusal", outcomes)
+		if outcomes := f.formatOutcomes("unreadable", ""); outcomes != "[refused]" {
+			t.Errorf("the outcomes are %s, expected one refusal", outcomes)
+		}
 	})
 }
 
