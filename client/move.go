@@ -95,9 +95,8 @@ func Restore(ctx context.Context, directory string, backup io.Reader, restoreOpt
 // gets an update. If a current address is on relay already, Move keeps it, so
 // it is safe to repeat.
 //
-// An error means that nothing changed, unless the profile could not be written: the
-// relays may then have the change already. Once the change is saved, a failure to
-// queue it is reported in the result, and Sync or Run finishes the work.
+// An error means that nothing changed. Once the profile or the account record has the
+// change, a later failure is reported in the result, and Sync or Run finishes the work.
 func (c *Client) Move(ctx context.Context, relay string, options MoveOptions) (ChangeResult, error) {
 	return c.device.Move(ctx, relay, options)
 }

@@ -78,28 +78,38 @@ func (c *Service) ListDevices() ([]Device, error) {
 // reservation is removed with RemoveDevice.
 func (c *Service) ExportDevice(ctx context.Context, path string) error {
 	reservation := account.Device{ID: profile.GenerateDeviceID(), LinkedAt: account.NewTimestamp(c.Clock.Now()), Reserved: true}
-	// The reservation precedes the copy: from here on, this device acknowledges
-	// no mail before the relay keeps it for the new one.
-	err := c.updateDevices(ctx, func(state *account.State) error {
+	reserve := func(state *account.State) error {
 		if len(state.ListLinkedDevices()) >= MaxDevices {
 			return fmt.Errorf("the account has %d devices, which is the limit; remove one first", MaxDevices)
 		}
 		state.PutDevice(reservation)
 		return nil
-	})
-	if err != nil {
-		return err
 	}
-	crashpoint.Reach("client.device.after-reserve")
-	err = c.Store.Export(ctx, path, func(tx *store.Tx) error {
+	// The reservation follows the copy, because a disk that fails the copy may also fail the removal
+	// of a reservation. ApplyDeviceLinks lets no mail be acknowledged between the two.
+	isReserved := false
+	err := c.Store.Export(ctx, path, func(tx *store.Tx) error {
 		return tx.PutState(linkStateName, store.State{Format: linkStateFormat, Value: []byte(reservation.ID)})
+	}, func() error {
+		if err := c.updateDevices(ctx, reserve); err != nil {
+			return err
+		}
+		isReserved = true
+		crashpoint.Reach("client.device.after-reserve")
+		return nil
 	})
-	if err != nil {
+	switch {
+	case errors.Is(err, store.ErrNotSynced):
+		c.Logger.Warn("the link file is written, but a power failure may remove it", "error", err)
+	case err != nil && isReserved:
 		reservation.Unlinked = true
-		return errors.Join(fmt.Errorf("write link file: %w", err), c.updateDevices(context.WithoutCancel(ctx), func(state *account.State) error {
+		err = errors.Join(err, c.updateDevices(context.WithoutCancel(ctx), func(state *account.State) error {
 			state.PutDevice(reservation)
 			return nil
 		}))
+		fallthrough
+	case err != nil:
+		return fmt.Errorf("write link file: %w", err)
 	}
 	c.publishDevices(ctx)
 	return nil
@@ -300,13 +310,17 @@ func (c *Service) relinkDevice(tx *store.Tx, state *account.State) (isLinked boo
 func (c *Service) ApplyDeviceLinks(ctx context.Context, mailbox store.Mailbox) (*store.MailboxProgress, []profile.DeviceID, error) {
 	var progress store.MailboxProgress
 	var found bool
-	stored, err := profile.Read(c.Profile, func(tx *store.Tx) (stored *records.StoredAccount, err error) {
-		if progress, found, err = tx.GetMailboxProgress(mailbox.Address); err != nil {
-			return nil, err
+	var stored *records.StoredAccount
+	err := c.Store.ViewBetweenExports(ctx, func(tx *store.Tx) (err error) {
+		if progress, found, err = tx.GetMailboxProgress(mailbox.Address); err == nil {
+			stored, err = records.LoadAccount(tx)
 		}
-		return records.LoadAccount(tx)
+		return err
 	})
 	if err != nil || !found {
+		return nil, nil, err
+	}
+	if err := c.Store.MakeDurable(); err != nil {
 		return nil, nil, err
 	}
 	linked := stored.State.ListLinkedDevices()

@@ -49,6 +49,8 @@ type Client struct {
 	// followers also has those that are not online.
 	followers   sync.Map
 	hasIncident atomic.Bool
+	// unstoredSizes has the size of the unstoredMail of each address.
+	unstoredSizes sync.Map
 	// refreshedAt is the real time at which the last refresh that read a mailbox ended.
 	refreshedAt atomic.Pointer[time.Time]
 	// clockCheckedAt is the last measurement of checkExpiryClock.

@@ -142,7 +142,7 @@ func TestCompressedMailIsDecodedAloneAndBlocksNoOther(t *testing.T) {
 		t.Errorf("the whole text has %d bytes, and the runs have the lengths %v; error %v", len(file.Data), runLengths, err)
 	}
 	export := filepath.Join(t.TempDir(), "export")
-	requireNoError(t, d.Store.Export(t.Context(), export, func(*store.Tx) error { return nil }))
+	requireNoError(t, d.Store.Export(t.Context(), export, func(*store.Tx) error { return nil }, func() error { return nil }))
 	if info, err := os.Stat(export); err != nil || info.Size() > int64(len(large)/2) {
 		t.Errorf("the profile is %+v, error %v", info, err)
 	}

@@ -12,23 +12,10 @@ import (
 
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 )
-
-// snapshotRecorder records the temporary files that a kill during WriteSnapshot would leave.
-type snapshotRecorder struct {
-	directory string
-	files     map[string][]byte
-}
-
-func (w snapshotRecorder) Write([]byte) (int, error) {
-	paths, _ := filepath.Glob(filepath.Join(w.directory, ".vostok-*.tmp"))
-	for _, path := range paths {
-		w.files[path], _ = os.ReadFile(path)
-	}
-	return 0, io.ErrClosedPipe
-}
 
 func TestTextThatAnotherProcessDeletesLeavesEveryFile(t *testing.T) {
 	const secret = "secret-text"
@@ -36,13 +23,19 @@ func TestTextThatAnotherProcessDeletesLeavesEveryFile(t *testing.T) {
 	d := seedOfflineDevice(t, directory, bob)
 	defer func() { requireNoError(t, d.Close()) }()
 	d.receiveMail(d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: secret}))
-	backup := snapshotRecorder{directory, make(map[string][]byte)}
-	if err := d.Store.WriteSnapshot(t.Context(), backup); len(backup.files) != 1 {
-		t.Fatalf("WriteSnapshot has %d temporary files, expected 1; error %v", len(backup.files), err)
+	// A kill during an export leaves its temporary file.
+	var temporaryPaths []string
+	var snapshot []byte
+	err := d.Store.Export(t.Context(), filepath.Join(directory, "link"), func(*store.Tx) error { return nil }, func() error {
+		if temporaryPaths, _ = filepath.Glob(filepath.Join(directory, ".vostok-*.tmp")); len(temporaryPaths) == 1 {
+			snapshot, _ = os.ReadFile(temporaryPaths[0])
+		}
+		return io.ErrClosedPipe
+	})
+	if !bytes.Contains(snapshot, []byte(secret)) {
+		t.Fatalf("Export has the temporary files %v, expected one with the text; error %v", temporaryPaths, err)
 	}
-	for path, content := range backup.files {
-		requireNoError(t, os.WriteFile(path, content, 0o600))
-	}
+	requireNoError(t, os.WriteFile(temporaryPaths[0], snapshot, 0o600))
 	other, err := Open(directory, profile.Options{})
 	requireNoError(t, err)
 	_, err = other.DeleteMessage(t.Context(), 1)

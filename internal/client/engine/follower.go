@@ -159,7 +159,7 @@ func (f *follower) followMailbox(ctx context.Context) {
 			c.followedMailboxes.CompareAndDelete(f.mailbox.Address, f)
 			failureCount = 0
 		} else {
-			err = errors.Join(err, c.Outgoing.RecordRelayResult(ctx, f.mailbox.Address, err))
+			err = errors.Join(err, c.recordFetchFailure(ctx, f.mailbox.Address, err))
 			f.firstFetch.Swap(newFetchRound()).setResult(err)
 		}
 		// An outage can last for the whole drain, so only its start is logged: the

@@ -120,7 +120,7 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open fu
 		hasUnfetchedMail, err = reader.HasUnfetchedMail(ctx)
 	}
 	if err != nil {
-		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
+		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox.Address, err))
 	} else if !mailbox.Closing {
 		context.AfterFunc(ctx, reader.Close) // The remaining requests use its connection.
 	}
@@ -164,7 +164,7 @@ func (c *Client) checkDrain(ctx context.Context, owner profile.Address) error {
 // recordLoginFailure gives up a closing mailbox that cannot be opened. A refusal is final unless the
 // drain has timed out, which it also does during a suspension of the account.
 func (c *Client) recordLoginFailure(ctx context.Context, mailbox store.Mailbox, cause error) error {
-	if !mailbox.Closing || ctx.Err() != nil {
+	if !mailbox.Closing || ctx.Err() != nil || errors.Is(cause, store.ErrDatabase) {
 		return nil
 	}
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
@@ -184,6 +184,9 @@ func (c *Client) recordLoginFailure(ctx context.Context, mailbox store.Mailbox, 
 // fetchNewMail stores the mail beyond the position of reader, and returns its size
 // in bytes.
 func (c *Client) fetchNewMail(ctx context.Context, reader *mailboxReader) (size int64, err error) {
+	if err := c.checkMailFits(reader.owner); err != nil {
+		return 0, err
+	}
 	hasGap := false
 	err = reader.Fetch(ctx, reader.lastUID, func(batch []fetch.Message) error {
 		if err := c.receiveBatch(ctx, reader.owner, reader.UIDValidity(), batch); err != nil {

@@ -30,6 +30,9 @@ func (c *Client) storeMails(ctx context.Context, mailbox profile.Address, uidVal
 	err := c.commitMails(ctx, mails, func(tx *store.Tx, mails []chat.IncomingMail) error {
 		return c.applyMails(tx, mailbox, uidValidity, mails)
 	})
+	if errors.Is(err, store.ErrDatabase) {
+		c.recordUnstoredMail(ctx, mailbox, uidValidity, mails, err)
+	}
 	if err != nil {
 		return err
 	}

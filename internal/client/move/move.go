@@ -65,9 +65,8 @@ func (ChangeSaved) IsEvent() {}
 // gets an update. If a current address is on relay already, Move keeps it, so
 // it is safe to repeat.
 //
-// An error means that nothing changed, unless the profile could not be written: the
-// relays may then have the change already. Once the change is saved, a failure to
-// queue it is reported in the result, and Sync or Run finishes the work.
+// An error means that nothing changed. Once the profile or the account record has the
+// change, a later failure is reported in the result, and Sync or Run finishes the work.
 func (c *Service) Move(ctx context.Context, relay string, options Options) (ChangeResult, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil {
@@ -106,6 +105,9 @@ func (c *Service) RemoveAddress(ctx context.Context, text string) (ChangeResult,
 	})
 }
 
+// errOnlyPublished means that a change takes effect although its commit has failed.
+var errOnlyPublished = errors.New("your relays have the change, but this device could not store it")
+
 // listEdit is a change before its address exists.
 type listEdit struct {
 	// addedDomain is the relay of the address to create, or empty.
@@ -133,7 +135,10 @@ func (c *Service) changeList(ctx context.Context, options Options, plan func(cur
 
 	announcement := &pass{Service: c, proxy: c.Records.NewRecordProxy(), force: true, releasesNow: options.Now}
 	result, err := announcement.saveChange(ctx, options, plan)
-	if err != nil {
+	if errors.Is(err, errOnlyPublished) {
+		result.State, result.Problem = records.ChangeStateSaved, err.Error()
+		return result, nil
+	} else if err != nil {
 		return ChangeResult{}, err
 	}
 	// A backoff from before the change must not keep its locator from a record relay.
@@ -307,11 +312,13 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 		return ChangeResult{}, fmt.Errorf("save change: %w", err)
 	}
 	saved, err := p.commitChange(ctx, change, offset, measured)
-	if err != nil {
+	result.Addresses, result.Version = saved.Addresses, saved.Version
+	if errors.Is(err, errOnlyPublished) {
+		return result, err
+	} else if err != nil {
 		return ChangeResult{}, fmt.Errorf("save change: %w", err)
 	}
 	crashpoint.Reach("client.move.after-save")
-	result.Addresses, result.Version = saved.Addresses, saved.Version
 	if p.hasSaved = true; !isInBurst {
 		p.firstVersion = saved.Version
 	}
@@ -349,7 +356,7 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	}
 	crashpoint.Reach("client.move.after-publish")
 	// A sibling may have the change now, so the end of ctx must not report it as not made.
-	return saved, c.Records.UpdateAccount(context.WithoutCancel(ctx), func(tx *store.Tx, a *announce.Account, _ time.Time) error {
+	err = c.Records.UpdateAccount(context.WithoutCancel(ctx), func(tx *store.Tx, a *announce.Account, _ time.Time) error {
 		// The clock can also be set while the transaction waits for its lock.
 		a.Progress.SetClockOffset(c.Records.AdjustOffsetForStep(offset, measured))
 		a.State.Merge(changed.State)
@@ -357,6 +364,14 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 		c.EmitOnCommit(tx, ChangeSaved{Addresses: slices.Clone(saved.Addresses), Version: saved.Version})
 		return nil
 	})
+	switch {
+	case err == nil:
+	case slices.ContainsFunc(copies, func(result announce.CopyResult) bool { return result.Err == nil }):
+		err = fmt.Errorf("%w: %w", errOnlyPublished, err)
+	default:
+		err = fmt.Errorf("%w; no relay has confirmed the change either, but it takes effect if one has received it", err)
+	}
+	return saved, err
 }
 
 // attachRecords makes the release record of changed travel with its account record. The locator

@@ -16,7 +16,7 @@ const (
 	// gives it a new value.
 	truncationStateName = "log_truncation"
 
-	// snapshotLockName is held while a temporary copy of the profile exists.
+	// snapshotLockName is held by Export, and so while a temporary copy of the profile exists.
 	snapshotLockName = "snapshot"
 )
 
@@ -44,7 +44,7 @@ func (s *Store) truncateLog(ctx context.Context) error {
 	if err != nil || request.Value == nil {
 		return err
 	}
-	if isBusy, err := s.checkpointLog(ctx); err != nil || isBusy {
+	if isEmpty, err := s.emptyLog(); err != nil || !isEmpty {
 		return err
 	}
 	return s.Update(ctx, func(tx *Tx) error {
@@ -55,15 +55,13 @@ func (s *Store) truncateLog(ctx context.Context) error {
 	})
 }
 
-// checkpointLog empties the write-ahead log, unless another process keeps it busy.
-func (s *Store) checkpointLog(ctx context.Context) (isBusy bool, err error) {
-	s.connectionMutex.Lock()
-	defer s.connectionMutex.Unlock()
-	if s.connection == nil {
-		return false, errClosed
-	}
-	err = s.connection.QueryRowContext(context.WithoutCancel(ctx), "PRAGMA wal_checkpoint(TRUNCATE)").Scan(&isBusy, new(int), new(int))
-	return isBusy, wrapDatabaseError(err)
+// emptyLog empties the write-ahead log, unless another process keeps it busy.
+func (s *Store) emptyLog() (isEmpty bool, err error) {
+	err = s.useConnection(func() (err error) {
+		isEmpty, err = s.checkpointLog("TRUNCATE")
+		return err
+	})
+	return isEmpty, err
 }
 
 func isTemporaryPath(path string) bool {

@@ -90,7 +90,7 @@ func TestImportIgnoresLogOfDeletedProfile(t *testing.T) {
 		t.Fatalf("copy log of %d bytes: %v", len(log), err)
 	}
 	exportPath := filepath.Join(t.TempDir(), "link")
-	if err := createStore(t, t.TempDir()).Export(t.Context(), exportPath, putValue("imported")); err != nil {
+	if err := createStore(t, t.TempDir()).Export(t.Context(), exportPath, putValue("imported"), func() error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	export, err := os.ReadFile(exportPath)

@@ -2,17 +2,17 @@ package store
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"net/url"
 	"os"
 	"path/filepath"
 
-	"modernc.org/sqlite"
+	"golang.org/x/sys/unix"
 
 	"example.org/vostok/internal/atomicfile"
 )
@@ -30,48 +30,65 @@ const (
 // ErrNotExport means that the input of Import is not the output of Export.
 var ErrNotExport = errors.New("it is not a Vostok link file")
 
-// Export writes a consistent copy of the profile to a private file at path,
-// after edit has changed the copy. The file appears complete or not at all. It
-// replaces only an empty file or an earlier export.
-func (s *Store) Export(ctx context.Context, path string, edit func(*Tx) error) error {
+// ErrNotSynced means that Export has written its file, but that a power failure may remove it.
+var ErrNotSynced = errors.New("sync the directory of the file")
+
+// Export writes a consistent copy of the profile to a private file at path, after edit has changed
+// the copy. The file appears complete or not at all, and only after commit has succeeded. It replaces
+// only an empty file or an earlier export.
+func (s *Store) Export(ctx context.Context, path string, edit func(*Tx) error, commit func() error) error {
 	if err := s.CheckOutputPath(path); err != nil {
 		return err
 	}
 	if err := atomicfile.CheckReplaceable(path, "link file", isExport); err != nil {
 		return err
 	}
-	return s.installSnapshot(ctx, path, func(tx *Tx) error {
-		return errors.Join(tx.setApplicationID(exportApplicationID), edit(tx))
-	}, os.Rename)
-}
-
-// WriteSnapshot writes a consistent copy of the profile for Import. Its temporary file
-// is in the profile's directory.
-func (s *Store) WriteSnapshot(ctx context.Context, output io.Writer) error {
-	return s.installSnapshot(ctx, GetDatabasePath(s.directory), func(*Tx) error { return nil }, func(temporaryPath, _ string) error {
-		file, err := os.Open(temporaryPath)
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(output, file)
-		return errors.Join(err, file.Close())
-	})
-}
-
-// installSnapshot is installCopy for a copy of the profile. If the process is killed,
-// EraseDeletedContent removes the temporary file.
-func (s *Store) installSnapshot(ctx context.Context, path string, edit func(*Tx) error, install func(from, to string) error) error {
 	unlock, err := s.Lock(ctx, snapshotLockName)
 	if err != nil {
 		return err
 	}
-	err = installCopy(ctx, path, func(target *os.File) error {
-		// On a file system without symbolic links, only a copy in the profile's directory is found.
+	fill := func(target *os.File) error {
+		// If the process is killed, EraseDeletedContent finds the temporary file by this link. On a file
+		// system without symbolic links, it finds only one in the profile's directory.
 		_ = os.Symlink(target.Name(), filepath.Join(s.directory, filepath.Base(target.Name())+"-link"))
-		return s.copyDatabase(target)
-	}, edit, install)
+		return s.WriteSnapshot(ctx, target)
+	}
+	err = installCopy(ctx, path, fill, func(tx *Tx) error {
+		return errors.Join(tx.setApplicationID(exportApplicationID), edit(tx))
+	}, func(from, to string) error {
+		if err := commit(); err != nil {
+			return err
+		}
+		return os.Rename(from, to)
+	})
 	unlock()
-	return errors.Join(err, s.removeAbandonedSnapshots())
+	_ = s.removeAbandonedSnapshots() // EraseDeletedContent tries again.
+	return err
+}
+
+// ViewBetweenExports is View, but first waits for a running Export. So read sees either the
+// effect of that Export's commit, or nothing that the copy of a later one lacks.
+func (s *Store) ViewBetweenExports(ctx context.Context, read func(*Tx) error) error {
+	unlock, err := s.waitForLock(ctx, snapshotLockName, unix.LOCK_SH)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return s.View(ctx, read)
+}
+
+// WriteSnapshot writes a consistent copy of the profile for Import. It needs no space on the
+// profile's disk, and its own connection keeps a slow output from delaying other transactions.
+func (s *Store) WriteSnapshot(ctx context.Context, output io.Writer) error {
+	source := &Store{directory: s.directory, path: s.path}
+	buffered := bufio.NewWriterSize(output, 1<<16)
+	err := source.View(ctx, func(tx *Tx) error {
+		return scanRows(tx, decodeColumn[[]byte], func(page []byte) error {
+			_, err := buffered.Write(page)
+			return cmp.Or(err, ctx.Err())
+		}, "SELECT data FROM sqlite_dbpage ORDER BY pgno")
+	})
+	return errors.Join(cmp.Or(err, buffered.Flush()), source.Close())
 }
 
 // CheckOutputPath refuses an existing file in the profile's directory.
@@ -109,27 +126,9 @@ func (tx *Tx) setApplicationID(id uint32) error {
 	return err
 }
 
-func (s *Store) copyDatabase(target *os.File) error {
-	s.connectionMutex.Lock()
-	defer s.connectionMutex.Unlock()
-	if s.connection == nil {
-		return errClosed
-	}
-	return s.connection.Raw(func(driverConnection any) error {
-		source := driverConnection.(interface {
-			NewBackup(string) (*sqlite.Backup, error)
-		})
-		backup, err := source.NewBackup((&url.URL{Scheme: "file", Path: target.Name()}).String())
-		if err != nil {
-			return err
-		}
-		_, err = backup.Step(-1)
-		return errors.Join(err, backup.Finish())
-	})
-}
-
 // Import creates a profile in directory from the output of Export, after edit
-// has changed the copy. It returns ErrProfileExists if there is a profile.
+// has changed the copy. It returns ErrProfileExists if there is a profile. After
+// any other error, there is none.
 func Import(ctx context.Context, directory string, source io.Reader, edit func(*Tx) error) (*Store, error) {
 	if err := CheckNoProfile(directory); err != nil {
 		return nil, err
@@ -143,13 +142,10 @@ func Import(ctx context.Context, directory string, source io.Reader, edit func(*
 	if err := createPrivateDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create profile: %w", err)
 	}
-	// A failed Create leaves a database without a schema. SQLite would replay the
-	// log of a deleted database into the new one.
-	path := filepath.Join(directory, databaseFileName)
-	for _, suffix := range []string{"-wal", "-shm", "-journal", ""} {
-		if err := os.Remove(path + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
+	// A failed Create leaves a database without a schema.
+	path := GetDatabasePath(directory)
+	if err := removeDatabase(path); err != nil {
+		return nil, err
 	}
 	if err := atomicfile.SyncDirectory(directory); err != nil {
 		return nil, err
@@ -173,10 +169,27 @@ func Import(ctx context.Context, directory string, source io.Reader, edit func(*
 		}
 		return errors.Join(tx.setApplicationID(0), edit(tx))
 	}, os.Link)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrNotSynced) {
 		return nil, err
 	}
-	return Open(directory)
+	var s *Store
+	if err == nil {
+		s, err = Open(directory)
+	}
+	if err != nil {
+		return nil, errors.Join(err, removeDatabase(path))
+	}
+	return s, nil
+}
+
+// removeDatabase removes the log first, because SQLite would replay it into a new database at path.
+func removeDatabase(path string) error {
+	for _, suffix := range []string{"-wal", "-shm", "-journal", ""} {
+		if err := os.Remove(path + suffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
 }
 
 // installCopy builds a database in a temporary file beside path, and calls
@@ -190,18 +203,18 @@ func installCopy(ctx context.Context, path string, fill func(*os.File) error, ed
 	if err != nil {
 		return err
 	}
-	defer func() { _ = os.Remove(file.Name()) }() // After a rename there is nothing to remove.
+	defer func() { _ = removeDatabase(file.Name()) }() // After a rename there is nothing to remove.
 	if err := errors.Join(fill(file), file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	temporary, err := connect(directory, filepath.Base(file.Name()))
+	temporary, err := newStore(directory, filepath.Base(file.Name()))
 	if err != nil {
 		return err
 	}
 	// The checkpoint moves the edit from the write-ahead log into the file.
 	// Close would too, but reports no failure to do so.
 	if err = temporary.Update(ctx, edit); err == nil {
-		_, err = temporary.connection.ExecContext(ctx, "PRAGMA wal_checkpoint(TRUNCATE)")
+		_, err = temporary.emptyLog()
 	}
 	if err := errors.Join(err, temporary.Close()); err != nil {
 		return err
@@ -209,5 +222,8 @@ func installCopy(ctx context.Context, path string, fill func(*os.File) error, ed
 	if err := install(file.Name(), path); err != nil {
 		return err
 	}
-	return atomicfile.SyncDirectory(directory)
+	if err := atomicfile.SyncDirectory(directory); err != nil {
+		return fmt.Errorf("%w: %w", ErrNotSynced, err)
+	}
+	return nil
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"modernc.org/sqlite"
 	sqlite3 "modernc.org/sqlite/lib"
 
 	"example.org/vostok/internal/address"
@@ -48,11 +47,9 @@ func wrapDatabaseError(err error) error {
 	if err == nil {
 		return nil
 	}
-	if failure, isSQLite := errors.AsType[*sqlite.Error](err); isSQLite {
-		switch primaryCode := failure.Code() & 0xff; primaryCode {
-		case sqlite3.SQLITE_CONSTRAINT, sqlite3.SQLITE_TOOBIG, sqlite3.SQLITE_MISMATCH:
-			return fmt.Errorf("profile database refuses a value: %w", err)
-		}
+	switch primaryCode := getErrorCode(err) & 0xff; primaryCode {
+	case sqlite3.SQLITE_CONSTRAINT, sqlite3.SQLITE_TOOBIG, sqlite3.SQLITE_MISMATCH:
+		return fmt.Errorf("profile database refuses a value: %w", err)
 	}
 	return fmt.Errorf("%w: %w", ErrDatabase, err)
 }
@@ -60,8 +57,7 @@ func wrapDatabaseError(err error) error {
 // recordFailure wraps err. After a full disk or an I/O error, SQLite may have rolled back by
 // itself and would commit each further statement alone, so tx then refuses all.
 func (tx *Tx) recordFailure(err error) error {
-	_, isSQLite := errors.AsType[*sqlite.Error](err)
-	if err = wrapDatabaseError(err); isSQLite && errors.Is(err, ErrDatabase) {
+	if err = wrapDatabaseError(err); getErrorCode(err) != 0 && errors.Is(err, ErrDatabase) {
 		tx.failure = err
 	}
 	return err

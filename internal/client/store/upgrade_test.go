@@ -11,7 +11,7 @@ import (
 
 func TestOpenRefusesToUpgradeBesideAWatcher(t *testing.T) {
 	directory := t.TempDir()
-	running, err := connect(directory, databaseFileName)
+	running, err := newStore(directory, databaseFileName)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -32,7 +32,7 @@ func TestImportRefusesAFileThatIsCutInItsLastPage(t *testing.T) {
 	s, path := createStore(t, t.TempDir()), filepath.Join(t.TempDir(), "link")
 	mustUpdate(t, s, func(tx *Tx) error { return tx.PutState("large", State{Value: bytes.Repeat([]byte("x"), 300_000)}) })
 	leaveUnchanged := func(*Tx) error { return nil }
-	if err := s.Export(t.Context(), path, leaveUnchanged); err != nil {
+	if err := s.Export(t.Context(), path, leaveUnchanged, func() error { return nil }); err != nil {
 		t.Fatal(err)
 	}
 	content, err := os.ReadFile(path)
@@ -48,7 +48,7 @@ func TestImportRefusesAFileThatIsCutInItsLastPage(t *testing.T) {
 func upgradeDeletedContact(t *testing.T) *Store {
 	t.Helper()
 	directory := t.TempDir()
-	previous, err := connect(directory, databaseFileName)
+	previous, err := newStore(directory, databaseFileName)
 	if err != nil {
 		t.Fatal(err)
 	}

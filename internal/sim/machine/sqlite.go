@@ -2,6 +2,7 @@ package machine
 
 import (
 	"errors"
+	"path/filepath"
 	"sync"
 	"unsafe"
 
@@ -17,15 +18,50 @@ type (
 	deleteFunction   = func(tls *libc.TLS, vfs, name uintptr, syncDirectory int32) int32
 	closeFunction    = func(tls *libc.TLS, file uintptr) int32
 	transferFunction = func(tls *libc.TLS, file, buffer uintptr, length int32, offset int64) int32
+	syncFunction     = func(tls *libc.TLS, file uintptr, flags int32) int32
+	mapFunction      = func(tls *libc.TLS, file uintptr, region, regionSize, extends int32, result uintptr) int32
 	sizeFunction     = func(tls *libc.TLS, file, result uintptr) int32
 )
 
 // sqliteShim is global because SQLite's registry of file systems is, and its
 // callbacks have no parameter for a receiver.
 var sqliteShim struct {
+	registration sync.Mutex
+	// machine is nil in a test that only injects faults.
 	machine  *Machine
 	original *sqlite3.Tsqlite3_vfs
 	files    sync.Map // sqlite3_file pointer to sqliteFile
+	// faults has the argument isFailing of InjectSQLiteFaults, by directory.
+	faults sync.Map
+}
+
+// SQLiteOperation is an operation on a file of a database.
+type SQLiteOperation int
+
+// The values of SQLiteOperation.
+const (
+	// SQLiteWrite fails as on a full disk.
+	SQLiteWrite SQLiteOperation = iota
+	// SQLiteMapIndex allocates the shared index of the write-ahead log, and fails as on a full disk.
+	SQLiteMapIndex
+	// SQLiteSync fails with an I/O error. What was written stays readable, as in the page cache.
+	SQLiteSync
+)
+
+// InjectSQLiteFaults is for tests without a Machine. In the databases in directory that are opened
+// afterwards, it fails each operation for which isFailing returns true.
+func InjectSQLiteFaults(directory string, isFailing func(SQLiteOperation) bool) error {
+	directory, err := filepath.EvalSymlinks(directory)
+	if err != nil {
+		return err
+	}
+	sqliteShim.faults.Store(directory, isFailing)
+	return registerSQLiteShim()
+}
+
+func (f sqliteFile) isFailing(operation SQLiteOperation) bool {
+	isFailing, found := sqliteShim.faults.Load(filepath.Dir(f.path))
+	return found && isFailing.(func(SQLiteOperation) bool)(operation)
 }
 
 type sqliteFile struct {
@@ -45,7 +81,14 @@ func allocateCopy[Value any](tls *libc.TLS, value Value) uintptr {
 // InstallSQLite puts every database that the process opens afterwards on the
 // faulty disk. Call it while no database is open.
 func (m *Machine) InstallSQLite() error {
-	if sqliteShim.machine = m; sqliteShim.original != nil {
+	sqliteShim.machine = m
+	return registerSQLiteShim()
+}
+
+func registerSQLiteShim() error {
+	sqliteShim.registration.Lock()
+	defer sqliteShim.registration.Unlock()
+	if sqliteShim.original != nil {
 		return nil
 	}
 	tls := libc.NewTLS()
@@ -73,6 +116,9 @@ func openSQLiteFile(tls *libc.TLS, vfs, name, file uintptr, flags int32, resultF
 	sqliteShim.files.Store(file, opened)
 	shim := *opened.original
 	shim.FxWrite, shim.FxSync, shim.FxClose = reinterpret[uintptr](writeSQLiteFile), reinterpret[uintptr](syncSQLiteFile), reinterpret[uintptr](closeSQLiteFile)
+	if shim.FxShmMap != 0 {
+		shim.FxShmMap = reinterpret[uintptr](mapSQLiteIndex)
+	}
 	*methods = allocateCopy(tls, shim)
 	return code
 }
@@ -90,19 +136,21 @@ func closeSQLiteFile(tls *libc.TLS, file uintptr) int32 {
 }
 
 func deleteSQLiteFile(tls *libc.TLS, vfs, name uintptr, syncDirectory int32) int32 {
-	if sqliteShim.machine.discardUndo(libc.GoString(name)) != nil {
+	if sqliteShim.machine != nil && sqliteShim.machine.discardUndo(libc.GoString(name)) != nil {
 		return sqlite3.SQLITE_IOERR_DELETE
 	}
 	return reinterpret[deleteFunction](sqliteShim.original.FxDelete)(tls, vfs, name, syncDirectory)
 }
 
 func writeSQLiteFile(tls *libc.TLS, file, buffer uintptr, length int32, offset int64) int32 {
-	if sqliteShim.machine.isDiskFull() {
+	opened := findSQLiteFile(file)
+	if opened.isFailing(SQLiteWrite) || sqliteShim.machine != nil && sqliteShim.machine.isDiskFull() {
 		return sqlite3.SQLITE_FULL
 	}
-	opened := findSQLiteFile(file)
-	if code := opened.saveReplacedData(tls, file, length, offset); code != sqlite3.SQLITE_OK {
-		return code
+	if sqliteShim.machine != nil {
+		if code := opened.saveReplacedData(tls, file, length, offset); code != sqlite3.SQLITE_OK {
+			return code
+		}
 	}
 	return reinterpret[transferFunction](opened.original.FxWrite)(tls, file, buffer, length, offset)
 }
@@ -128,10 +176,25 @@ func (f sqliteFile) saveReplacedData(tls *libc.TLS, file uintptr, length int32, 
 	return sqlite3.SQLITE_OK
 }
 
-// syncSQLiteFile skips the system call: only the simulated power failure can happen.
-func syncSQLiteFile(_ *libc.TLS, file uintptr, _ int32) int32 {
+func mapSQLiteIndex(tls *libc.TLS, file uintptr, region, regionSize, extends int32, result uintptr) int32 {
+	opened := findSQLiteFile(file)
+	if opened.isFailing(SQLiteMapIndex) {
+		return sqlite3.SQLITE_IOERR_SHMSIZE
+	}
+	return reinterpret[mapFunction](opened.original.FxShmMap)(tls, file, region, regionSize, extends, result)
+}
+
+// syncSQLiteFile skips the system call on a Machine: only the simulated power failure can happen.
+func syncSQLiteFile(tls *libc.TLS, file uintptr, flags int32) int32 {
+	opened := findSQLiteFile(file)
+	if opened.isFailing(SQLiteSync) {
+		return sqlite3.SQLITE_IOERR_FSYNC
+	}
+	if sqliteShim.machine == nil {
+		return reinterpret[syncFunction](opened.original.FxSync)(tls, file, flags)
+	}
 	sqliteShim.machine.delaySync()
-	if sqliteShim.machine.discardUndo(findSQLiteFile(file).path) != nil {
+	if sqliteShim.machine.discardUndo(opened.path) != nil {
 		return sqlite3.SQLITE_IOERR_FSYNC
 	}
 	return sqlite3.SQLITE_OK
