@@ -101,6 +101,14 @@ func (c *Client) Move(ctx context.Context, relay string, options MoveOptions) (C
 	return c.device.Move(ctx, relay, options)
 }
 
+// LeaveClosingRelays replaces the addresses whose relays have announced a shutdown with one on a
+// relay that they suggest, and keeps the others. It picks that relay as SuggestRelay does, and
+// returns ErrNoSuggestion if there is none. If a device has already moved the account, it changes
+// nothing and returns ChangeStateUnchanged. Otherwise, errors and the result are as for Move.
+func (c *Client) LeaveClosingRelays(ctx context.Context, options MoveOptions) (ChangeResult, error) {
+	return c.device.LeaveClosingRelays(ctx, options)
+}
+
 // AddAddress adds a new address on relay to the relay list. Errors and the
 // result are as for Move.
 func (c *Client) AddAddress(ctx context.Context, relay string) (ChangeResult, error) {

@@ -16,24 +16,10 @@ func newChatCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "chat",
 		Short: "Chat in a full-screen terminal interface",
-		Long: `Show the chat list, live messages and the progress of a move. The profile stays
-online meanwhile, as with 'vostok run'.
+		Long: `Show the chat list, live messages, shutdown notices and the progress of a move.
+The profile stays online meanwhile, as with 'vostok run'.
 
-  Up, Down, Tab        select a chat
-  PgUp, PgDn           scroll
-  Enter                send the input line; start it with // to send a slash
-  /find TEXT           select the next chat with TEXT in its name or address
-  /search [TEXT]       show only the chat's messages that contain TEXT, or all again
-  /file PATH           send a file
-  /save ID [DIR]       save the files of a message, by default in the current directory
-  /edit ID TEXT        replace the text of your message
-  /delete ID           delete a message; your own is deleted for everyone
-  /react ID [EMOJI]    set or withdraw your reaction
-  /timer DURATION      make later messages disappear, as with 1h or 7d; off ends that
-  /join LINK           accept an invite link
-  /delete-contact NAME delete the selected contact and the chat
-  /move RELAY [--now]  move to another relay
-  /quit, Ctrl-C        quit`,
+` + tui.Help,
 		Example: "  vostok chat",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -25,8 +25,8 @@ arriving for 30 days. The new relay holds the updates for your contacts for 12
 minutes, in case you change your mind, and then delivers them whether or not
 this device is online.
 
-Without RELAY, pick one of the relays that your closing relay suggests, by how
-many accounts each still takes.`,
+Without RELAY, replace only the addresses whose relays are closing, with one on
+a relay that they suggest. If another device has done so, nothing changes.`,
 		Example: "  vostok move other.example.net\n  vostok move other.example.net --now --wait\n  vostok move",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) == 1 && arguments[0] == "" {
@@ -36,13 +36,15 @@ many accounts each still takes.`,
 			return requireArguments()(command, arguments[min(len(arguments), 1):])
 		},
 		RunE: app.runChange(func(ctx context.Context, device *client.Client, relay string) (client.ChangeResult, error) {
-			if relay == "" {
-				var err error
-				if relay, err = device.SuggestRelay(ctx); err != nil {
-					return client.ChangeResult{}, addHint(err, "name the new relay: 'vostok move RELAY'")
-				}
+			var result client.ChangeResult
+			var err error
+			if relay != "" {
+				result, err = device.Move(ctx, relay, options)
+			} else if result, err = device.LeaveClosingRelays(ctx, options); errors.Is(err, client.ErrNoSuggestion) {
+				return result, addHint(err, "name the new relay: 'vostok move RELAY'")
+			} else if err == nil && result.State == client.ChangeStateUnchanged {
+				app.printWarning("your account has already moved, and none of its relays is closing; 'vostok move RELAY' moves it again")
 			}
-			result, err := device.Move(ctx, relay, options)
 			if err == nil && (options.NoForward || options.RetireLocator) {
 				err = app.warnOfSharedGroups(device)
 			}

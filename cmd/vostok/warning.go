@@ -63,7 +63,7 @@ func describeShutdown(device *client.Client, notice client.ShutdownNotice) strin
 	return fmt.Sprintf("your relay %s shuts down on %s; %s", notice.Relay, formatTime(notice.Date), suggestLeaving(notice, notices, addresses))
 }
 
-// suggestLeaving returns the advice for leaving the relay of notice. 'vostok move' would
+// suggestLeaving returns the advice for leaving the relay of notice. 'vostok move RELAY' would
 // also remove the addresses on the relays that stay.
 func suggestLeaving(notice client.ShutdownNotice, notices []client.ShutdownNotice, addresses []client.Address) string {
 	var commands []string
@@ -78,7 +78,7 @@ func suggestLeaving(notice client.ShutdownNotice, notices []client.ShutdownNotic
 	suggestions := strings.Join(notice.SuggestedRelays, ", ")
 	switch {
 	case hasOtherRelay && suggestions != "":
-		return strings.Join(commands, " and ") + " keeps your other addresses; 'vostok address add RELAY' can add one of its suggestions: " + suggestions
+		return "'vostok move' keeps your other addresses, and picks one of its suggestions: " + suggestions
 	case hasOtherRelay:
 		return strings.Join(commands, " and ") + " keeps your other addresses"
 	case suggestions != "":

@@ -14,12 +14,38 @@ import (
 
 const scrollLineCount = 10
 
+// Help lists the keys and the commands.
+const Help = `  Up, Down, Tab          select a chat
+  PgUp, PgDn             scroll
+  Enter                  send the input line; start it with // to send a slash
+  /find TEXT             select the next chat with TEXT in its name or address
+  /search [TEXT]         show only the chat's messages that contain TEXT, or all again
+  /file PATH             send a file
+  /save ID [DIR]         save the files of a message, by default in the current directory
+  /edit ID TEXT          replace the text of your message
+  /delete ID             delete a message; your own is deleted for everyone
+  /react ID [EMOJI]      set or withdraw your reaction
+  /timer DURATION        make later messages disappear, as with 1h or 7d; off ends that
+  /join LINK             accept an invite link
+  /delete-contact NAME   delete the selected contact and the chat
+  /move [RELAY] [--now]  move to RELAY; without it, leave a closing relay for one that it suggests
+  /help                  show this list
+  /quit, Ctrl-C          quit`
+
 var errQuit = errors.New("quit")
 
 // handleKey reports whether the user has quit.
 func (s *Session) handleKey(ctx context.Context, pressed key) (hasQuit bool) {
 	m := s.model
 	m.notice = ""
+	if m.isHelpShown && pressed.code == keyPageUp {
+		m.helpOffset = max(m.helpOffset-m.helpPageSize, 0)
+		return false
+	} else if m.isHelpShown && pressed.code == keyPageDown {
+		m.helpOffset += m.helpPageSize
+		return false
+	}
+	m.isHelpShown = false
 	switch pressed.code {
 	case keyQuit:
 		return true
@@ -57,6 +83,9 @@ func (s *Session) executeLine(ctx context.Context, line string) error {
 	switch argument = strings.TrimSpace(argument); {
 	case command == "/quit":
 		return errQuit
+	case command == "/help":
+		s.model.isHelpShown, s.model.helpOffset = true, 0
+		return nil
 	case command == "/find" && argument != "":
 		if !s.model.selectNextMatch(argument) {
 			return fmt.Errorf("no chat matches %q", argument)
@@ -68,7 +97,7 @@ func (s *Session) executeLine(ctx context.Context, line string) error {
 			return err
 		}
 		return s.queueDraft(ctx, client.Draft{File: file})
-	case command == "/move" && argument != "":
+	case command == "/move":
 		return s.startMove(ctx, strings.Fields(argument))
 	case command == "/search":
 		s.model.search, s.model.scrollOffset = argument, 0
@@ -92,7 +121,12 @@ func (s *Session) executeLine(ctx context.Context, line string) error {
 	case slices.Contains([]string{"/save", "/edit", "/delete", "/react"}, command) && argument != "":
 		return s.executeMessageCommand(ctx, command, argument)
 	}
-	return errors.New("expected /find /search /file /save /edit /delete /react /timer /join /move /delete-contact or /quit; // sends a slash")
+	for line := range strings.Lines(Help) {
+		if usage, _, _ := strings.Cut(strings.TrimSpace(line), "  "); strings.HasPrefix(usage, command+" ") {
+			return errors.New("expected " + usage)
+		}
+	}
+	return fmt.Errorf("unknown command %s; /help lists the commands, and // sends a slash", command)
 }
 
 // deleteContact needs a confirmation, since a new message can change the selection.
@@ -161,18 +195,28 @@ func (s *Session) queueDraft(ctx context.Context, draft client.Draft) error {
 
 // startMove moves in the background, so that chat continues.
 func (s *Session) startMove(ctx context.Context, arguments []string) error {
-	options := client.MoveOptions{Now: len(arguments) == 2 && arguments[1] == "--now"}
-	if len(arguments) > 1 && !options.Now {
-		return errors.New("expected /move RELAY [--now]")
+	options := client.MoveOptions{Now: slices.Contains(arguments, "--now")}
+	relays := slices.DeleteFunc(arguments, func(argument string) bool { return argument == "--now" })
+	if len(relays) > 1 {
+		return errors.New("expected /move [RELAY] [--now]")
 	}
-	s.model.notice = "Moving to " + arguments[0] + "…"
-	s.tasks.Go(func() {
-		result, err := s.device.Move(ctx, arguments[0], options)
-		notice := strings.TrimSpace("Your address is " + result.Address.String() + ". " + result.Problem)
-		if err != nil {
-			notice = "Not moved: " + err.Error()
+	s.model.notice = "Moving…"
+	s.startTask(ctx, func() (notice string, err error) {
+		var result client.ChangeResult
+		if len(relays) == 0 {
+			result, err = s.device.LeaveClosingRelays(ctx, options)
+		} else {
+			result, err = s.device.Move(ctx, relays[0], options)
 		}
-		s.postUpdate(ctx, func(m *model) { m.notice = notice })
+		switch {
+		case errors.Is(err, client.ErrNoSuggestion):
+			return "Not moved; name a relay with /move RELAY, because " + err.Error(), nil
+		case err != nil:
+			return "Not moved: " + err.Error(), nil
+		case result.State == client.ChangeStateUnchanged:
+			return "Nothing changed. Your address is " + result.Address.String() + ".", nil
+		}
+		return strings.TrimSpace("Your address is " + result.Address.String() + ". " + result.Problem), nil
 	})
 	return nil
 }

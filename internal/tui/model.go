@@ -51,7 +51,12 @@ type model struct {
 	// scrollOffset is the number of lines between the screen and the newest one.
 	scrollOffset int
 
-	status client.Status
+	// isHelpShown replaces both panes with Help, from line helpOffset. helpPageSize lines of it fit.
+	isHelpShown              bool
+	helpOffset, helpPageSize int
+
+	shutdowns []client.ShutdownNotice
+	status    client.Status
 	// progress describes status in one line.
 	progress string
 	notice   string

@@ -1,5 +1,5 @@
 // Package tui is the terminal interface of `vostok chat`: the chat list, the
-// messages of one chat, an input line and the progress of a move.
+// messages of one chat, an input line, shutdown notices and the progress of a move.
 //
 // Create a [Session], open the client with its OnEvent and with it as the log
 // destination, and call [Session.Run]. The screen is rebuilt from the profile, so
@@ -92,7 +92,7 @@ func (s *Session) OnEvent(event client.Event) {
 	switch event.(type) {
 	case client.ChangeSaved, client.AnnouncementChanged:
 		sendIfReady(s.statusChanged, struct{}{})
-	case client.MessageStored, client.MessageSubmitted, client.MessageFailed, client.MessageChanged, client.MessageDeleted:
+	case client.MessageStored, client.MessageSubmitted, client.MessageFailed, client.MessageChanged, client.MessageDeleted, client.ShutdownAnnounced:
 		sendIfReady(s.profileChanged, struct{}{})
 	}
 }
@@ -234,6 +234,9 @@ func (s *Session) loadProfile() error {
 		return err
 	}
 	m.addMessages(arrived, true)
+	if m.shutdowns, err = s.device.ListShutdownNotices(); err != nil {
+		return err
+	}
 	// A message can bring a new contact or group.
 	if len(arrived) > 0 || time.Since(s.chatsLoadedAt) > chatListInterval {
 		contacts, contactsErr := s.device.ListContacts()

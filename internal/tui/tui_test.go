@@ -15,6 +15,7 @@ import (
 	"github.com/rivo/uniseg"
 
 	"example.org/vostok/client"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -164,10 +165,45 @@ func TestMoveShowsItsProgress(t *testing.T) {
 	s.relays.Clock().Jump(15 * time.Minute)
 	s.waitForScreen("[################] 2/2 reached  state served")
 	s.typeKeys("/mvoe\r")
-	s.waitForScreen("expected /find")
+	s.waitForScreen("unknown command /mvoe")
+	s.typeKeys("\x15/find\r")
+	s.waitForScreen("expected /find TEXT")
 	s.typeKeys("\x15/quit\r")
 	requireNoError(t, s.wait())
 	s.waitForScreen(leaveScreen)
+}
+
+func TestShutdownNoticeIsShownUntilABareMove(t *testing.T) {
+	s := newTestTerminal(t, nil)
+	s.typeKeys("/move\r")
+	s.waitForScreen("name a relay with /move RELAY")
+	date := s.relays.Clock().Now().Add(40 * 24 * time.Hour)
+	_, err := s.relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: date, SuggestedRelays: []string{"relay2.test"}})
+	requireNoError(t, err)
+	s.waitForScreen("relay1.test shuts down on " + date.Local().Format(time.DateOnly))
+	s.typeKeys("/move\r")
+	s.waitForScreen("0/2 reached")
+	s.waitForScreen("@relay2.test")
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if strings.Contains(s.lastWrite, "shuts down") {
+		t.Errorf("the screen still shows the notice: %s", s.lastWrite)
+	}
+}
+
+func TestHelpScrollsAndEndsAtAnotherKey(t *testing.T) {
+	m := newModel()
+	s := &Session{model: m}
+	m.drafts[m.selected] = editor{before: "/help"}
+	for _, step := range []struct {
+		pressed  keyCode
+		expected string
+	}{{keyEnter, "select a chat"}, {keyPageDown, "/file PATH  "}, {keyPageDown, "/join LINK  "}, {keyPageDown, "/quit, Ctrl-C"}, {keyPageUp, "/edit ID"}, {keyEnter, "No contacts yet"}} {
+		s.handleKey(t.Context(), key{code: step.pressed})
+		if frame := m.renderFrame(120, 8); !strings.Contains(frame, step.expected) || m.drafts[m.selected].getText() != "" {
+			t.Fatalf("after key %d, the screen lacks %q or keeps the input: %s", step.pressed, step.expected, frame)
+		}
+	}
 }
 
 func TestSessionWorksBesideAnotherRun(t *testing.T) {
@@ -199,6 +235,7 @@ func FuzzRenderFrame(f *testing.F) {
 		m.setChats([]client.Contact{{Fingerprint: fingerprint, Name: text}}, []client.Group{{ID: "g", Name: text}})
 		m.messages = []client.Message{{Contact: fingerprint, Text: text, Failure: text, Attachments: []client.Attachment{{Name: text}}}}
 		m.notice, m.progress, m.status.State = text, text, client.ChangeStateQueued
+		m.status.Problem, m.shutdowns, m.isHelpShown = text, []client.ShutdownNotice{{Relay: text}, {SuggestedRelays: []string{text}}}, len(typed)%2 == 1
 		for reader := newKeyReader(strings.NewReader(typed)); ; {
 			pressed, err := reader.readKey()
 			if err != nil {

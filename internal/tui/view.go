@@ -27,7 +27,7 @@ const (
 	styleReset   = "\x1b[m"
 	cursorHome   = "\x1b[H"
 
-	helpText = "↑↓ chat  PgUp/PgDn scroll  /find NAME  /file PATH  /move RELAY  /help  /quit"
+	helpText = "↑↓ chat  PgUp/PgDn scroll  /find NAME  /file PATH  /move  /help  /quit"
 )
 
 func applyStyle(style, text string) string { return style + text + styleReset }
@@ -41,19 +41,58 @@ func (m *model) renderFrame(width, height int) string {
 	// The last column stays empty, because terminals differ in when they wrap.
 	width--
 	var footer []string
+	// A warning takes up to a quarter of the screen. Five rows remain for the title, the panes and the rest of the footer.
+	for _, warning := range m.listWarnings() {
+		lines := wrapText(warning, width)
+		for _, line := range lines[:min(len(lines), height/4)] {
+			footer = append(footer, applyStyle(styleBold, fitLine(line, width)))
+		}
+	}
+	footer = footer[:min(len(footer), height-5)]
 	if m.status.State != "" && m.status.State != client.ChangeStateUnchanged {
 		footer = append(footer, applyStyle(styleReverse, fitLine(m.formatProgress(), width)))
 	}
 	input, cursorColumn := m.renderInput(width)
-	footer = append(footer, applyStyle(styleFaint, fitLine(cmp.Or(m.notice, helpText), width)), input)
+	hint := helpText
+	if m.isHelpShown {
+		hint = "PgUp/PgDn scroll  any other key: back"
+	}
+	footer = append(footer, applyStyle(styleFaint, fitLine(cmp.Or(m.notice, hint), width)), input)
 
 	lines := []string{applyStyle(styleReverse, fitLine(" Vostok  "+address.Join(m.status.Addresses, ", "), width))}
 	paneHeight, listWidth := height-len(lines)-len(footer), min(maxListWidth, width/3)
-	list, conversation := m.renderList(listWidth, paneHeight), m.renderConversation(width-listWidth-2, paneHeight)
-	for row := range paneHeight {
-		lines = append(lines, list[row]+"│ "+conversation[row])
+	if m.isHelpShown {
+		lines = append(lines, m.renderHelp(width, paneHeight)...)
+	} else {
+		list, conversation := m.renderList(listWidth, paneHeight), m.renderConversation(width-listWidth-2, paneHeight)
+		for row := range paneHeight {
+			lines = append(lines, list[row]+"│ "+conversation[row])
+		}
 	}
 	return fmt.Sprintf("%s%s\x1b[K\x1b[%d;%dH", cursorHome, strings.Join(append(lines, footer...), "\x1b[K\r\n"), height, cursorColumn)
+}
+
+// listWarnings returns what stays on the screen until its cause has ended.
+func (m *model) listWarnings() (warnings []string) {
+	for _, shutdown := range m.shutdowns {
+		advice := "Type /move RELAY to leave it."
+		if len(shutdown.SuggestedRelays) > 0 {
+			advice = "Type /move to pick one of its suggestions: " + strings.Join(shutdown.SuggestedRelays, ", ")
+		}
+		warnings = append(warnings, fmt.Sprintf("Your relay %s shuts down on %s. %s", shutdown.Relay, shutdown.Date.Local().Format("2006-01-02 15:04"), advice))
+	}
+	if m.status.Problem != "" {
+		warnings = append(warnings, "Problem: "+m.status.Problem)
+	}
+	return warnings
+}
+
+// renderHelp clamps helpOffset, which depends on the size.
+func (m *model) renderHelp(width, height int) []string {
+	help, lines := wrapText(Help, width), make([]string, height)
+	m.helpOffset, m.helpPageSize = max(min(m.helpOffset, len(help)-height), 0), height
+	copy(lines, help[m.helpOffset:])
+	return lines
 }
 
 func (m *model) formatProgress() string {

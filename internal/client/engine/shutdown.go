@@ -11,6 +11,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
@@ -170,10 +171,15 @@ func listDomains(addresses []profile.Address) (domains []string) {
 // so that the users of one relay spread out. A stock relay advertises no such
 // number, and is picked only if no other has room.
 func (c *Client) SuggestRelay(ctx context.Context) (string, error) {
-	suggested, err := c.listSuggestedRelays(ctx)
+	shutdowns, err := c.fetchShutdowns(ctx)
 	if err != nil {
 		return "", err
 	}
+	return c.pickRelay(ctx, shutdowns.suggested)
+}
+
+// pickRelay is SuggestRelay for the domains in suggested.
+func (c *Client) pickRelay(ctx context.Context, suggested []string) (string, error) {
 	if len(suggested) == 0 {
 		return "", fmt.Errorf("%w: none of your relays has announced a shutdown with suggestions", ErrNoSuggestion)
 	}
@@ -201,31 +207,88 @@ func (c *Client) SuggestRelay(ctx context.Context) (string, error) {
 	return "", fmt.Errorf("%w: none of %v is reachable and takes new accounts", ErrNoSuggestion, suggested)
 }
 
-// listSuggestedRelays asks the current relays, and uses the fetched notice of
-// one that no longer answers.
-func (c *Client) listSuggestedRelays(ctx context.Context) (suggested []string, err error) {
-	addresses, err := c.ListAddresses()
-	if err != nil {
-		return nil, err
+// LeaveClosingRelays is the method of package client.
+func (c *Client) LeaveClosingRelays(ctx context.Context, options move.Options) (move.ChangeResult, error) {
+	return c.changeList(ctx, "", func(ctx context.Context) (move.ChangeResult, error) {
+		if err := c.refreshAccount(ctx); err != nil {
+			return move.ChangeResult{}, err
+		}
+		a, err := c.Records.ReadAccount()
+		if err != nil {
+			return move.ChangeResult{}, err
+		}
+		shutdowns, err := c.fetchShutdowns(ctx)
+		if err != nil {
+			return move.ChangeResult{}, err
+		}
+		addresses := a.State.ListAddresses()
+		if hasMoved := len(a.ListMailboxes()) > len(addresses); hasMoved && len(shutdowns.closing) == 0 && shutdowns.haveAllAnswered {
+			return move.ChangeResult{Address: addresses[0], Addresses: addresses, Version: a.State.Version(), State: records.ChangeStateUnchanged}, nil
+		}
+		// A relay that the user is not on yet keeps the number of independent addresses.
+		isUsed := func(domain string) bool { return slices.Contains(listDomains(addresses), domain) }
+		target, err := c.pickRelay(ctx, slices.DeleteFunc(slices.Clone(shutdowns.suggested), isUsed))
+		if err != nil {
+			index := slices.IndexFunc(shutdowns.suggested, func(domain string) bool { return isUsed(domain) && !slices.Contains(shutdowns.closing, domain) })
+			if index < 0 {
+				return move.ChangeResult{}, err
+			}
+			target = shutdowns.suggested[index]
+		}
+		return c.Moves.LeaveRelays(ctx, shutdowns.closing, target, options)
+	})
+}
+
+// adoptSiblingMove reports whether the account record has a newer relay list than status. It reads
+// the record only if status advises a move, which must not override that of another device.
+func (c *Client) adoptSiblingMove(ctx context.Context, status Status) bool {
+	isRunning := false
+	c.followers.Range(func(_, _ any) bool {
+		isRunning = true // Run watches the record.
+		return false
+	})
+	advisesMove := len(status.Shutdowns) > 0 || slices.ContainsFunc(status.Relays, func(relay RelayStatus) bool { return relay.Problem != "" })
+	if !advisesMove || isRunning {
+		return false
 	}
+	if hasSiblings, err := profile.Read(c.Profile, c.Outgoing.HasSiblings); err != nil || !hasSiblings {
+		return false
+	}
+	c.LogFailure(ctx, "read account record", c.Moves.MergeAccountRecord(ctx))
+	a, err := c.Records.ReadAccount()
+	return err == nil && a.State.Version() != status.Version
+}
+
+// shutdownSummary joins the notices of the relays of the current addresses.
+type shutdownSummary struct {
+	// closing has the domains with a notice, and suggested those that the notices name.
+	closing, suggested []string
+	haveAllAnswered    bool
+}
+
+// fetchShutdowns asks the current relays, and uses the fetched notice of one that no longer answers.
+func (c *Client) fetchShutdowns(ctx context.Context) (shutdownSummary, error) {
+	addresses, addressErr := c.ListAddresses()
 	notices, err := c.ListShutdownNotices()
-	if err != nil {
-		return nil, err
+	if err := errors.Join(addressErr, err); err != nil {
+		return shutdownSummary{}, err
 	}
-	domains := listDomains(addresses)
+	summary, domains := shutdownSummary{haveAllAnswered: true}, listDomains(addresses)
+	addNotice := func(domain string, suggested []string) {
+		summary.closing, summary.suggested = append(summary.closing, domain), appendDomains(summary.suggested, suggested)
+	}
 	for index, answer := range c.fetchInfos(ctx, domains) {
-		var listed []string
 		if answer.info.Shutdown != nil {
-			listed = answer.info.Shutdown.SuggestedRelays
+			addNotice(domains[index], answer.info.Shutdown.SuggestedRelays)
 		}
 		for _, stored := range notices {
 			if answer.err != nil && stored.Relay == domains[index] {
-				listed = stored.SuggestedRelays
+				addNotice(stored.Relay, stored.SuggestedRelays)
 			}
 		}
-		suggested = appendDomains(suggested, listed)
+		summary.haveAllAnswered = summary.haveAllAnswered && (answer.err == nil || errors.Is(answer.err, api.ErrUnsupported))
 	}
-	return suggested, ctx.Err()
+	return summary, ctx.Err()
 }
 
 type infoAnswer struct {

@@ -132,6 +132,9 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
+	if c.adoptSiblingMove(ctx, status) {
+		return c.GetStatus(ctx)
+	}
 	status.Problem = cmp.Or(c.describeDiskProblem(), status.Problem)
 	status.Pending, err = profile.Read(c.Profile, func(tx *store.Tx) ([]PendingContact, error) { return listPendingContacts(tx, view) })
 	return status, err

@@ -1,0 +1,80 @@
+package engine
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/relay/relaytest"
+)
+
+func announceClosing(t *testing.T, relays *relaytest.Network, relayIndex int, suggested ...string) {
+	t.Helper()
+	_, err := relays.Server(relayIndex).SetShutdown(t.Context(), &api.ShutdownNotice{Date: relays.Clock().Now().Add(40 * 24 * time.Hour), SuggestedRelays: suggested})
+	requireNoError(t, err)
+}
+
+// startMoveOnSibling returns a device that has a shutdown notice, and does not know that its sibling has moved to relay3.test.
+func startMoveOnSibling(t *testing.T) (laptop *testDevice) {
+	relays, laptop, _ := startChat(t, 3)
+	phone := laptop.linkSibling()
+	announceClosing(t, relays, 0, "relay2.test")
+	relays.WaitUntilSettled()
+	syncInTurn(phone, laptop)
+	if notices, err := laptop.ListShutdownNotices(); err != nil || len(notices) != 1 {
+		t.Fatalf("ListShutdownNotices = %v, %v; expected one notice", notices, err)
+	}
+	phone.moveTo(2)
+	return laptop
+}
+
+func TestStatusAdvisesNoMoveAfterThatOfASibling(t *testing.T) {
+	status, err := startMoveOnSibling(t).GetStatus(t.Context())
+	if err != nil || len(status.Shutdowns) > 0 || !slices.Equal(listDomains(status.Addresses), []string{"relay3.test"}) {
+		t.Errorf("GetStatus = %+v, %v; expected the sibling's address and no notice", status, err)
+	}
+}
+
+func TestLeavingKeepsTheMoveOfASibling(t *testing.T) {
+	for name, leave := range map[string]func(*testDevice) (move.ChangeResult, error){
+		"before the relay is picked": func(d *testDevice) (move.ChangeResult, error) {
+			return d.LeaveClosingRelays(t.Context(), move.Options{})
+		},
+		"after the relay is picked": func(d *testDevice) (move.ChangeResult, error) {
+			return d.Moves.LeaveRelays(t.Context(), []string{"relay1.test"}, "relay2.test", move.Options{})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			result, err := leave(startMoveOnSibling(t))
+			if err != nil || result.State != records.ChangeStateUnchanged || !slices.Equal(listDomains(result.Addresses), []string{"relay3.test"}) {
+				t.Errorf("result is %+v, %v; expected the sibling's address, unchanged", result, err)
+			}
+		})
+	}
+}
+
+func TestLeavingKeepsTheAddressesOnOtherRelays(t *testing.T) {
+	for name, test := range map[string]struct{ suggested, expected []string }{
+		"an unused relay is suggested": {[]string{"relay2.test", "relay4.test"}, []string{"relay4.test", "relay3.test", "relay2.test"}},
+		"only a used one is":           {[]string{"relay2.test"}, []string{"relay3.test", "relay2.test"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			relays, alice, _ := startChat(t, 4)
+			for _, domain := range []string{"relay2.test", "relay3.test"} {
+				_, err := alice.AddAddress(t.Context(), domain)
+				requireNoError(t, err)
+			}
+			announceClosing(t, relays, 0, test.suggested...)
+			if _, err := alice.LeaveClosingRelays(t.Context(), move.Options{RetireLocator: true}); err == nil {
+				t.Error("the locator is retired, although it names an address that stays")
+			}
+			result, err := alice.LeaveClosingRelays(t.Context(), move.Options{})
+			if err != nil || !slices.Equal(listDomains(result.Addresses), test.expected) {
+				t.Errorf("LeaveClosingRelays = %+v, %v; expected addresses on %v", result, err, test.expected)
+			}
+		})
+	}
+}
