@@ -63,10 +63,10 @@ func (d *device) recordChangeRequest(change population.Change) {
 func (d *device) performChange(ctx context.Context, change population.Change) error {
 	requestedAt, plannedRelay := d.host.GetElapsed(), change.Relay
 	d.recordChangeRequest(change)
-	var state client.ChangeState
+	var result client.ChangeResult
 	chosenAt, hasFailedToSave := requestedAt, false
 	err := d.retry(ctx, fmt.Sprintf("%s on relay %d", change.Action, change.Relay), func() (err error) {
-		state, err = d.requestChange(ctx, change)
+		result, err = d.requestChange(ctx, change)
 		hasFailedToSave = hasFailedToSave || isSaveFailure(err)
 		if now := d.host.GetElapsed(); err != nil && change.Action != scenario.ActionRemove {
 			d.host.addCounts(Counts{FailedChanges: 1})
@@ -76,6 +76,7 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 		}
 		return err
 	})
+	state := result.State
 	if err == nil && state == "" && !hasFailedToSave {
 		d.recorder.Record(history.Event{Kind: history.ChangeOmitted})
 	}
@@ -83,6 +84,9 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 		err = d.retry(ctx, "queue the announcement", func() error {
 			syncErr := d.client.Sync(ctx)
 			status, err := d.client.GetStatus(ctx)
+			if err == nil && status.Version < result.Version {
+				return errors.Join(errors.New("only the account record has the change"), syncErr)
+			}
 			if state = status.State; err == nil && state == client.ChangeStateSaved && d.host.users.IsReachable(d.id.User) && !d.hasLostRelay() {
 				err = errors.Join(fmt.Errorf("the state is still %q", state), syncErr)
 			}
@@ -132,7 +136,7 @@ func (d *device) chooseOtherRelay(failed int) int {
 
 // requestChange does nothing if the list already has the change, as it may after
 // a restart, or if a sibling's change has made this one impossible.
-func (d *device) requestChange(ctx context.Context, change population.Change) (client.ChangeState, error) {
+func (d *device) requestChange(ctx context.Context, change population.Change) (client.ChangeResult, error) {
 	list := d.reloadOwnList()
 	own, exists := findAddress(list.Addresses, change.Relay)
 	domain := population.FormatRelayDomain(change.Relay)
@@ -146,10 +150,10 @@ func (d *device) requestChange(ctx context.Context, change population.Change) (c
 	case change.Action == scenario.ActionRemove && exists && count > 1:
 		result, err = d.client.RemoveAddress(ctx, own.String())
 		if isExpectedRefusal(err, list.Addresses, own, func(domain string) bool { return d.host.users.IsStopped(domain) || d.host.isRelayLost(domain) }) {
-			return "", nil
+			return client.ChangeResult{}, nil
 		}
 	}
-	return result.State, err
+	return result, err
 }
 
 // isExpectedRefusal reports whether err refuses to remove the last working address, and
