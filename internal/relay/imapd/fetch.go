@@ -63,7 +63,7 @@ func (s *session) runFetch(c *command) error {
 	}
 	return s.visitPages(s.selection.uids.resolveSet(set, c.isUID), maxPageMessages, func(page []entry) error {
 		if setsSeen {
-			if err := s.updateFlags(page, 0, mailbox.FlagSeen); err != nil {
+			if err := s.updateFlags(page, 0, mailbox.FlagSeen, true); err != nil {
 				return err
 			}
 		}
@@ -256,7 +256,7 @@ func (s *session) writeMessage(message entry, items []fetchItem) error {
 		}
 	}
 	s.conn.Print(")\r\n")
-	if message.IsUnfetchedChat() && len(s.sentUIDs) < maxSentUIDs && slices.ContainsFunc(items, fetchItem.isWholeMessage) {
+	if !s.selection.hasDevices && message.NeedsFetchRecord() && len(s.sentUIDs) < maxSentUIDs && slices.ContainsFunc(items, fetchItem.isWholeMessage) {
 		s.sentUIDs = append(s.sentUIDs, message.UID)
 	}
 	return s.conn.Err()

@@ -82,15 +82,15 @@ func (s *session) runStore(c *command) error {
 		return err
 	}
 	return s.visitPages(s.selection.uids.resolveSet(set, c.isUID), maxScanRows, func(page []entry) error {
-		if err := s.updateFlags(page, cleared, added); err != nil || isSilent {
+		if err := s.updateFlags(page, cleared, added, false); err != nil || isSilent {
 			return err
 		}
 		return s.writePage(page, []fetchItem{{name: "FLAGS"}})
 	})
 }
 
-// updateFlags changes the flags in the store and in page.
-func (s *session) updateFlags(page []entry, cleared, added mailbox.Flags) error {
+// updateFlags changes the flags in the store and in page. isImplicit means the \Seen of a FETCH.
+func (s *session) updateFlags(page []entry, cleared, added mailbox.Flags, isImplicit bool) error {
 	if !slices.ContainsFunc(page, func(message entry) bool { return message.Flags&^cleared|added != message.Flags }) {
 		return nil
 	}
@@ -101,10 +101,14 @@ func (s *session) updateFlags(page []entry, cleared, added mailbox.Flags) error 
 	for index := range page {
 		uids[index], page[index].Flags = page[index].UID, page[index].Flags&^cleared|added
 	}
+	report := func(uid uint32, flags mailbox.Flags) {
+		index, _ := slices.BinarySearch(uids, uid)
+		page[index].Flags = flags
+	}
 	return s.Store.Update(s.ctx, func(tx *store.Tx) error {
-		return s.Mailboxes.UpdateFlagsOfAll(tx, s.owner, uids, cleared, added, func(uid uint32, flags mailbox.Flags) {
-			index, _ := slices.BinarySearch(uids, uid)
-			page[index].Flags = flags
-		})
+		if isImplicit {
+			return s.Mailboxes.SetSeenBeforeFetch(tx, s.owner, uids, report)
+		}
+		return s.Mailboxes.UpdateFlagsOfAll(tx, s.owner, uids, cleared, added, report)
 	})
 }

@@ -29,6 +29,8 @@ type selection struct {
 	// nextUID is the mailbox's next UID when uids was last extended.
 	nextUID    uint32
 	isReadOnly bool
+	// hasDevices is true if a device was linked at the last SELECT. Their cursors then show what is fetched.
+	hasDevices bool
 	stopWatch  func()
 	// memory covers chargedRuns runs of uids.
 	memory      *budget.Reservation
@@ -88,7 +90,7 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 		s.dropSelection()
 		return err
 	}
-	s.state, selected.isReadOnly, c.code = stateSelected, isReadOnly, "READ-WRITE"
+	s.state, selected.isReadOnly, selected.hasDevices, c.code = stateSelected, isReadOnly, len(devices) > 0, "READ-WRITE"
 	flags, permanentFlags := formatFlags(allFlags), formatFlags(allFlags)
 	if isReadOnly {
 		c.code, permanentFlags = "READ-ONLY", formatFlags(0)

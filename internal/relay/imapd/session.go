@@ -62,7 +62,7 @@ type session struct {
 	isAborted bool
 	// rowCount counts the messages that were scanned since the last command.
 	rowCount int
-	// sentUIDs has the unfetched chat that was sent whole, and may not have arrived yet.
+	// sentUIDs has the unfetched messages that were sent whole, and may not have arrived yet.
 	sentUIDs []uint32
 	// selection outlives CLOSE, so that the next SELECT only reads what has changed.
 	selection     *selection

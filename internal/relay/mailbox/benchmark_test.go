@@ -144,6 +144,7 @@ func (r *benchmarkRelay) deliverBatch(ctx context.Context, source *rand.ChaCha8,
 			position := random.Float64()
 			message.Recipients = append(message.Recipients, r.owners[int(position*position*float64(len(r.owners)))])
 			message.KeyPackets = append(message.KeyPackets, generateBytes(keyPacketBytes))
+			message.DeliveryIDs = append(message.DeliveryIDs, newID(random.Int()))
 		}
 		messages[index] = message
 	}

@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/counter"
@@ -29,38 +30,70 @@ var ErrDamaged = errors.New("the body of the message is permanently damaged")
 var damagedMessageCount = counter.New("damaged_messages", "Reads of a message whose body is permanently damaged.")
 
 // ReadMessage returns the RFC 5322 bytes of a message that was read from the same
-// reader. The caller must not modify them. Use OpenMessage above store.ChunkBytes.
+// reader. The caller must not modify them. Use OpenMessage above store.ChunkBytes, and for
+// what a client gets.
 //
 // A message that is permanently damaged reads as a notice that says so, so that a
 // client can go on to the next one.
 func (s *Service) ReadMessage(reader store.Reader, message Message) ([]byte, error) {
-	data, err := s.readBody(reader, &message)
-	switch {
-	case errors.Is(err, ErrDamaged):
+	data, err := s.assembleMessage(reader, &message)
+	if errors.Is(err, ErrDamaged) {
 		return message.formatDamageNotice(), nil
-	case err != nil || !message.IsSlice():
+	}
+	return data, err
+}
+
+func (s *Service) assembleMessage(reader store.Reader, message *Message) ([]byte, error) {
+	data, err := s.readBody(reader, message)
+	if err != nil || !message.IsSlice() {
 		return data, err
 	}
 	return keyupdate.Assemble(message.From, message.deriveMessageID(), message.Received, [][]byte{message.keyPacket}, data), nil
 }
 
-// OpenMessage is ReadMessage for any size, outside a view or a transaction. The
-// result holds at most store.ChunkBytes in memory. It fails with
-// store.ErrBlobNotFound once the message is deleted.
+// OpenMessage is ReadMessage for any size, outside a transaction. The result holds at most
+// store.ChunkBytes in memory. It fails with store.ErrBlobNotFound once the message is deleted.
+//
+// It returns a damage notice only after a commit has cleared the message's IDs, so that
+// acknowledging the notice does not tell the sender that the message was fetched.
 func (s *Service) OpenMessage(ctx context.Context, message Message) (*io.SectionReader, error) {
 	var data []byte
 	var err error
 	if message.IsSlice() || message.Size <= store.ChunkBytes {
 		err = s.store.ViewLocal(ctx, func(reader store.Reader) (err error) {
-			data, err = s.ReadMessage(reader, message)
+			data, err = s.assembleMessage(reader, &message)
 			return err
 		})
-	} else if body, openErr := s.openBody(ctx, &message); errors.Is(openErr, ErrDamaged) {
-		data = message.formatDamageNotice()
 	} else {
-		return body, openErr
+		var body *io.SectionReader
+		if body, err = s.openBody(ctx, &message); !errors.Is(err, ErrDamaged) {
+			return body, err
+		}
+	}
+	if errors.Is(err, ErrDamaged) {
+		if data, err = message.formatDamageNotice(), nil; !message.isLost {
+			err = s.store.Update(ctx, func(tx *store.Tx) error { return s.markLost(tx, message.owner, message.UID) })
+		}
 	}
 	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), err
+}
+
+// markLost clears the IDs of a permanently damaged message, and makes its next repeat be stored.
+func (s *Service) markLost(tx *store.Tx, owner address.Address, uid uint32) error {
+	current, err := s.openMailbox(tx, owner)
+	if err == nil && current.tailLength > 0 {
+		err = s.indexTail(tx, current)
+	}
+	if err != nil {
+		return err
+	}
+	return editMessages(tx, current, []uint32{uid}, func(stored *Message) (isKept bool, err error) {
+		if !stored.isLost {
+			err = removeFromDeliveryRecord(tx, stored)
+		}
+		stored.isLost, stored.DeliveryID, stored.aliasIDs = true, api.DeliveryID{}, nil
+		return true, err
+	})
 }
 
 func (s *Service) openBody(ctx context.Context, message *Message) (*io.SectionReader, error) {
@@ -190,6 +223,9 @@ func (s *Service) ReadEnvelope(reader store.Reader, message Message) (result env
 		result.Body = store.Body{ID: message.blob, Size: message.Size}
 	}
 	result.From, result.Recipients, result.Class, result.IsForwarded = message.From, []address.Address{message.owner}, message.Class, message.IsForwarded
+	if !message.DeliveryID.IsZero() {
+		result.DeliveryIDs = []api.DeliveryID{message.DeliveryID}
+	}
 	if result.SourceDomain, result.DeduplicationKey = message.sourceDomain, message.deduplicationKey; message.IsSlice() {
 		result.KeyPackets, result.SourceDomain = [][]byte{message.keyPacket}, message.From.Domain()
 	}

@@ -168,7 +168,7 @@ func (d *delivery) containsUpload(current handle) (found bool, err error) {
 		return false, err
 	}
 	err = d.scanMessages(d.tx, current, uid, func(stored *Message) (bool, error) {
-		uid, found = stored.UID, d.isCurrentMessage(stored) && stored.From == d.entry.From && stored.Flags&FlagDeleted == 0
+		uid, found = stored.UID, d.isCurrentMessage(stored) && stored.From == d.entry.From && stored.Flags&FlagDeleted == 0 && !stored.isLost
 		return !found && !hasUID, nil // Store format 3 has recorded no UID.
 	})
 	if found && !hasUID {
@@ -221,22 +221,26 @@ func (d *delivery) mayBeUnfetched(current handle) (isUnfetched bool, err error) 
 	return isUnfetched, err
 }
 
-// sliceComparisons is what containsSlice has read in one transaction.
+// sliceComparisons is what containsSlice and confirmRepeat have read in one transaction.
 type sliceComparisons struct {
 	tx *store.Tx
 	// knownSlices has the slices of each mailbox by the tag of their key packet.
-	knownSlices  map[*header]map[uint16][]Message
-	scannedCount int
+	knownSlices                    map[*header]map[uint16][]Message
+	scannedCount, confirmationCost int
 }
 
-// containsSlice reports whether the mailbox has the current payload with keyPacket.
-// A slice's first forward leaves no delivery record, so only the mailbox can show
-// that a later one repeats it.
-func (d *delivery) containsSlice(current handle, keyPacket []byte) (bool, error) {
+func (d *delivery) getComparisons() *sliceComparisons {
 	if d.comparisons.tx != d.tx {
 		d.comparisons = sliceComparisons{tx: d.tx, knownSlices: map[*header]map[uint16][]Message{}}
 	}
-	known, isScanned := d.comparisons.knownSlices[current.header]
+	return &d.comparisons
+}
+
+// containsSlice reports whether the mailbox has the current payload with keyPacket, and with its ID.
+// A slice's first forward leaves no delivery record, so only the mailbox can show
+// that a later one repeats it.
+func (d *delivery) containsSlice(current handle, keyPacket []byte) (bool, error) {
+	known, isScanned := d.getComparisons().knownSlices[current.header]
 	if !isScanned && d.comparisons.scannedCount < maxComparedEntries {
 		known, d.comparisons.scannedCount = map[uint16][]Message{}, d.comparisons.scannedCount+minComparisonCost
 		d.comparisons.knownSlices[current.header] = known
@@ -255,7 +259,7 @@ func (d *delivery) containsSlice(current handle, keyPacket []byte) (bool, error)
 		}
 	}
 	return slices.ContainsFunc(known[computeTag(keyPacket)], func(stored Message) bool {
-		if stored.Size != d.entry.Size {
+		if stored.Size != d.entry.Size || !d.entry.DeliveryID.IsZero() && stored.DeliveryID != d.entry.DeliveryID {
 			return false
 		}
 		payload, err := d.readBody(d.tx, &stored) // A copy that is damaged or evicted does not count.

@@ -3,6 +3,7 @@ package mailbox
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -31,6 +32,9 @@ var storedMessageCount = counter.New("stored_messages", "Messages and slices tha
 // defers. A recipient who is listed twice, or who already got a message with
 // the same deduplication key, is reported as Delivered and gets no second copy.
 // In a sliced update, that applies to each pair of recipient and key packet.
+//
+// After Delivered, FindDeliveries finds the recipient's ID. The one exception is a forward that
+// a draining mailbox has got before, so that a cycle of drains always ends.
 func (s *Service) Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.Result, error) {
 	results, err := s.DeliverBatch(tx, []envelope.Envelope{message})
 	if err != nil {
@@ -109,6 +113,7 @@ type deliveryBuffers struct {
 	drainedRecipients []address.Address
 	drainedKeyPackets [][]byte
 	drainedUIDs       []uint32
+	drainedIDs        []api.DeliveryID
 }
 
 type appendedChat struct {
@@ -136,7 +141,7 @@ func (d *delivery) release() {
 	d.Service.idleDelivery = d
 	*d = delivery{deliveryBuffers: deliveryBuffers{
 		staging: d.staging.reset(), drained: resetSlice(d.drained), drainedRecipients: resetSlice(d.drainedRecipients),
-		drainedKeyPackets: resetSlice(d.drainedKeyPackets), drainedUIDs: d.drainedUIDs[:0],
+		drainedKeyPackets: resetSlice(d.drainedKeyPackets), drainedUIDs: d.drainedUIDs[:0], drainedIDs: d.drainedIDs[:0],
 	}}
 }
 
@@ -151,6 +156,8 @@ func (d *delivery) run() (_ [][]envelope.Result, err error) {
 		if message := &d.messages[index]; message.KeyPackets != nil &&
 			(len(message.KeyPackets) != len(message.Recipients) || slices.ContainsFunc(message.KeyPackets, isEmpty)) {
 			return nil, errors.New("sliced envelope lacks a key packet for some recipient")
+		} else if message.DeliveryIDs != nil && len(message.DeliveryIDs) != len(message.Recipients) {
+			return nil, fmt.Errorf("envelope has %d delivery IDs for %d recipients", len(message.DeliveryIDs), len(message.Recipients))
 		}
 	}
 	if d.forwarder != nil {
@@ -218,6 +225,7 @@ func (d *delivery) deliverMessage() (err error) {
 			continue
 		}
 		if *appended = append(*appended, recipient); current.isDraining && isForwardable {
+			d.drainedIDs = append(d.drainedIDs, d.entry.DeliveryID)
 			if d.drainedRecipients, d.drainedUIDs = append(d.drainedRecipients, recipient), append(d.drainedUIDs, d.entry.UID); d.isSliced() {
 				d.drainedKeyPackets = append(d.drainedKeyPackets, message.KeyPackets[index])
 			}
@@ -234,6 +242,9 @@ func (d *delivery) deliverMessage() (err error) {
 	d.record.save(d.tx, d.now)
 	if len(d.drainedUIDs) > firstDrained {
 		drained := Drained{*message, slices.Clip(d.drainedUIDs[firstDrained:])}
+		if message.DeliveryIDs != nil {
+			drained.DeliveryIDs = slices.Clip(d.drainedIDs[firstDrained:])
+		}
 		if drained.Recipients = slices.Clip(d.drainedRecipients[firstDrained:]); d.isSliced() {
 			drained.KeyPackets = slices.Clip(d.drainedKeyPackets[firstKeyPacket:])
 		} else {
@@ -259,14 +270,18 @@ func (d *delivery) deliverToRecipient(index int) (_ *header, result envelope.Res
 	if err != nil {
 		return nil, result, err
 	}
+	d.entry.DeliveryID = message.GetDeliveryID(index)
 	current, result, err := d.loadRecipient(message.Recipients[index], isRetry && !d.isUpload)
 	if current.header == nil || err != nil {
 		return nil, result, err
 	}
 	if isRetry && d.isUpload {
-		if isRetry, err = d.containsUpload(current); err != nil {
-			return nil, result, err
-		}
+		isRetry, err = d.containsUpload(current)
+	} else if isRetry && !d.entry.DeliveryID.IsZero() && (!message.IsForwarded || !current.isDraining) {
+		isRetry, err = d.confirmRepeat(current, d.entry.DeliveryID)
+	}
+	if err != nil {
+		return nil, result, err
 	}
 	if isRetry {
 		result, err = d.confirmDelivery(current, true)
@@ -342,8 +357,10 @@ func (d *delivery) loadRecipient(recipient address.Address, isRetry bool) (curre
 	holder, result, err := d.checkAccount(d.tx, recipient, d.isSliced())
 	if err != nil || result.Status != envelope.Delivered {
 		// Chat may have been deleted with its account, unfetched and unconfirmed.
-		if isRetry && (holder.State != account.Deleted || !d.isAwaited()) {
-			return current, newDeliveredResult(), err
+		if isRetry && (holder.State != account.Deleted || !d.isAwaited()) && err == nil {
+			if isRetry, err = d.confirmRepeatInClosedMailbox(recipient); isRetry {
+				return current, newDeliveredResult(), err
+			}
 		}
 		if holder.State == account.Retired && d.isAwaited() {
 			d.arrivalCount++
@@ -374,7 +391,7 @@ func (d *delivery) checkSlice(current handle, index int, isRepeated bool) (envel
 			earlier = []int{int(current.lastRecipientIndex)}
 		}
 		for _, earlierIndex := range earlier {
-			if bytes.Equal(message.KeyPackets[earlierIndex], message.KeyPackets[index]) {
+			if bytes.Equal(message.KeyPackets[earlierIndex], message.KeyPackets[index]) && message.GetDeliveryID(earlierIndex) == d.entry.DeliveryID {
 				return d.getResults()[earlierIndex], nil
 			}
 		}

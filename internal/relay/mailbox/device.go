@@ -189,8 +189,22 @@ func (s *Service) GetHighestCursor(reader store.Reader, owner address.Address) (
 // saveDevices deletes the mail that every linked device has, and saves current.
 func (s *Service) saveDevices(tx *store.Tx, current *state) error {
 	current.putDevices(tx)
-	_, err := s.deleteThrough(tx, current.handle, current.getAcknowledgedUID())
+	_, err := s.applyAcknowledgements(tx, current)
 	return err
+}
+
+// applyAcknowledgements adds the mail that every linked device has to the fetched index, and then
+// deletes it unless the mailbox drains. It leaves what exceeds one step to runCleanups.
+func (s *Service) applyAcknowledgements(tx *store.Tx, current *state) (hasMore bool, err error) {
+	hasUnindexedMail, err := s.indexAcknowledgedMail(tx, current)
+	if err != nil {
+		return false, err
+	}
+	if hasUnindexedMail {
+		s.scheduleCleanup(tx, current.owner)
+	}
+	hasMore, err = s.deleteThrough(tx, current.handle, min(current.getAcknowledgedUID(), current.indexedUID))
+	return hasMore || hasUnindexedMail, err
 }
 
 // getAcknowledgedUID returns the UID up to which the devices allow a deletion.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -28,6 +29,11 @@ const (
 	// bitHasText means that the entry's numbers are followed by its strings.
 	bitHasText
 	bitFetched
+	// bitHasDeliveryID means that the differences are followed by the eight bytes of the ID.
+	bitHasDeliveryID
+	// bitHasAliasIDs means that the entry ends with a count and further IDs.
+	bitHasAliasIDs
+	bitLost
 	flagsMask = bitUpdate - 1
 )
 
@@ -56,12 +62,18 @@ type Message struct {
 	Received    time.Time
 	Flags       Flags
 	IsForwarded bool
+	// DeliveryID is the ID with which the message was delivered, or zero.
+	DeliveryID api.DeliveryID
 
 	owner address.Address
+	// aliasIDs are the other IDs with which a whole message was delivered again.
+	aliasIDs []api.DeliveryID
+	// isLost is set before the message is first served as a damage notice. It then has no ID.
+	isLost bool
 	// isLocalOnly is set if no signature proves the author. Another relay would refuse
 	// the message, and this one must not sign it in the name of another account.
 	isLocalOnly bool
-	// isFetched is set by RecordFetch.
+	// isFetched is set, in a mailbox without linked devices, when the IDs join the fetched index.
 	isFetched bool
 	// storedAt is Received on the expiry clock, to the second.
 	storedAt time.Time
@@ -116,6 +128,8 @@ const (
 	fieldBlob
 	// fieldClockOffset is the seconds from Received to storedAt.
 	fieldClockOffset
+	// fieldDeliveryID is random, so only the fields before it are stored as differences.
+	fieldDeliveryID
 	fieldCount
 )
 
@@ -138,8 +152,10 @@ func (m *Message) getNumbers() entryNumbers {
 	return entryNumbers{
 		fieldUID: int64(m.UID), fieldSize: m.Size, fieldReceived: max(receivedAt, 0), fieldClockOffset: m.storedAt.Unix() - max(m.Received.Unix(), 0),
 		fieldBits: int64(m.Flags) | packBit(m.Class == envelope.Update, bitUpdate) | packBit(m.IsForwarded, bitForwarded) |
-			packBit(m.isLocalOnly, bitLocalOnly) | packBit(hasText, bitHasText) | packBit(m.isFetched, bitFetched),
-		fieldBlob: int64(m.blob), fieldPack: int64(m.pack.id), fieldOffset: int64(m.pack.offset), fieldSenderLength: int64(m.pack.senderLength),
+			packBit(m.isLocalOnly, bitLocalOnly) | packBit(hasText, bitHasText) | packBit(m.isFetched, bitFetched) |
+			packBit(!m.DeliveryID.IsZero(), bitHasDeliveryID) | packBit(len(m.aliasIDs) > 0, bitHasAliasIDs) | packBit(m.isLost, bitLost),
+		fieldDeliveryID: int64(encodeID(m.DeliveryID)),
+		fieldBlob:       int64(m.blob), fieldPack: int64(m.pack.id), fieldOffset: int64(m.pack.offset), fieldSenderLength: int64(m.pack.senderLength),
 		fieldKeyPacketsLength: int64(m.pack.keyPacketsLength), fieldGapLength: int64(m.pack.gapLength),
 		fieldKeyPacketLength: int64(m.pack.keyPacketLength), fieldKeyPacketTag: int64(m.pack.keyPacketTag),
 	}
@@ -149,6 +165,7 @@ func (n *entryNumbers) buildMessage(owner address.Address) Message {
 	m := Message{
 		UID: uint32(n[fieldUID]), Size: n[fieldSize], Flags: Flags(n[fieldBits] & flagsMask), IsForwarded: n[fieldBits]&bitForwarded != 0,
 		isLocalOnly: n[fieldBits]&bitLocalOnly != 0, isFetched: n[fieldBits]&bitFetched != 0, owner: owner, blob: store.BlobID(n[fieldBlob]),
+		DeliveryID: decodeID(uint64(n[fieldDeliveryID])), isLost: n[fieldBits]&bitLost != 0,
 		pack: packLocation{
 			id: store.BlobID(n[fieldPack]), offset: uint32(n[fieldOffset]), senderLength: uint32(n[fieldSenderLength]),
 			keyPacketsLength: uint32(n[fieldKeyPacketsLength]), gapLength: uint32(n[fieldGapLength]),
@@ -174,12 +191,15 @@ type entryCodec struct{ previous entryNumbers }
 func (c *entryCodec) appendNumbers(buffer []byte, numbers *entryNumbers) []byte {
 	c.previous[fieldUID]++
 	var changed uint64
-	for field, number := range numbers {
+	for field, number := range numbers[:fieldDeliveryID] {
 		changed |= uint64(packBit(number != c.previous[field], 1)) << field
 	}
 	for buffer = binary.AppendUvarint(buffer, changed); changed != 0; changed &= changed - 1 {
 		field := bits.TrailingZeros64(changed)
 		buffer, c.previous[field] = binary.AppendVarint(buffer, numbers[field]-c.previous[field]), numbers[field]
+	}
+	if numbers[fieldBits]&bitHasDeliveryID != 0 {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(numbers[fieldDeliveryID]))
 	}
 	return buffer
 }
@@ -187,8 +207,11 @@ func (c *entryCodec) appendNumbers(buffer []byte, numbers *entryNumbers) []byte 
 // readNumbers returns numbers that are valid until the next call.
 func (c *entryCodec) readNumbers(row *store.Decoder) *entryNumbers {
 	c.previous[fieldUID]++
-	for changed := row.ReadUint() % (1 << fieldCount); changed != 0; changed &= changed - 1 {
+	for changed := row.ReadUint() % (1 << fieldDeliveryID); changed != 0; changed &= changed - 1 {
 		c.previous[bits.TrailingZeros64(changed)] += row.ReadInt()
+	}
+	if c.previous[fieldDeliveryID] = 0; c.previous[fieldBits]&bitHasDeliveryID != 0 {
+		c.previous[fieldDeliveryID] = int64(row.ReadFixed64())
 	}
 	return &c.previous
 }
@@ -199,11 +222,17 @@ func appendField[Text ~string | ~[]byte](buffer []byte, field Text) []byte {
 
 func (c *entryCodec) appendMessage(buffer []byte, m *Message) []byte {
 	numbers := m.getNumbers()
-	if buffer = c.appendNumbers(buffer, &numbers); numbers[fieldBits]&bitHasText == 0 {
-		return buffer
+	if buffer = c.appendNumbers(buffer, &numbers); numbers[fieldBits]&bitHasText != 0 {
+		buffer = appendField(appendField(appendField(buffer, m.chargedSource), m.From), m.keyPacket)
+		buffer = appendField(appendField(buffer, m.sourceDomain), m.deduplicationKey)
 	}
-	buffer = appendField(appendField(appendField(buffer, m.chargedSource), m.From), m.keyPacket)
-	return appendField(appendField(buffer, m.sourceDomain), m.deduplicationKey)
+	if len(m.aliasIDs) > 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(len(m.aliasIDs)))
+		for _, id := range m.aliasIDs {
+			buffer = append(buffer, id[:]...)
+		}
+	}
+	return buffer
 }
 
 func (c *entryCodec) readMessage(row *store.Decoder, owner address.Address) Message {
@@ -212,6 +241,11 @@ func (c *entryCodec) readMessage(row *store.Decoder, owner address.Address) Mess
 	if numbers[fieldBits]&bitHasText != 0 {
 		m.chargedSource, m.From, m.keyPacket = row.ReadString(), address.Address(row.ReadString()), row.ReadBytes()
 		m.sourceDomain, m.deduplicationKey = row.ReadString(), row.ReadBytes()
+	}
+	if numbers[fieldBits]&bitHasAliasIDs != 0 {
+		for range row.ReadCount() {
+			m.aliasIDs = append(m.aliasIDs, decodeID(row.ReadFixed64()))
+		}
 	}
 	return m
 }
@@ -230,7 +264,7 @@ func putRun(tx *store.Tx, owner address.Address, lastUID uint32, messages []Mess
 		tx.Delete(buildRunKey(owner, lastUID))
 		return
 	}
-	const firstEntryBytes, typicalEntryBytes = 128, 24
+	const firstEntryBytes, typicalEntryBytes = 128, 32
 	var codec entryCodec
 	value := startRun(make([]byte, 0, firstEntryBytes+typicalEntryBytes*len(messages)), len(messages))
 	for index := range messages {

@@ -24,8 +24,16 @@ func (m Message) IsUnfetchedChat() bool {
 	return m.Class == envelope.Chat && !m.isFetched && !m.isAcknowledged()
 }
 
+// NeedsFetchRecord reports whether RecordFetch would change anything in a mailbox without linked devices.
+func (m Message) NeedsFetchRecord() bool {
+	return m.IsUnfetchedChat() || !m.isFetched && !m.DeliveryID.IsZero()
+}
+
+// acknowledgingFlags show that a client needs no copy of a message.
+const acknowledgingFlags = FlagSeen | FlagDeleted
+
 // isAcknowledged reports whether a client has set a flag that shows that it needs no copy.
-func (m *Message) isAcknowledged() bool { return m.Flags&(FlagSeen|FlagDeleted) != 0 }
+func (m *Message) isAcknowledged() bool { return m.Flags&acknowledgingFlags != 0 }
 
 // scanUnacknowledged visits the chat and the updates that a linked device lacks or, without one,
 // that no client has marked as seen or deleted.
@@ -89,14 +97,7 @@ func (s *Service) saveFetches(ctx context.Context, records []fetchRecord) error 
 	}
 	return s.store.UpdateWithin(ctx, cleanupDelay, func(tx *store.Tx) error {
 		for _, record := range needed {
-			current, err := s.openMailbox(tx, record.owner)
-			if err == nil {
-				err = editMessages(tx, current, record.uids, func(message *Message) (isKept bool, err error) {
-					message.isFetched = true
-					return true, nil
-				})
-			}
-			if err != nil {
+			if err := s.editClientState(tx, record.owner, record.uids, func(*Message) bool { return true }); err != nil {
 				return err
 			}
 		}

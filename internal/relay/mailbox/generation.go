@@ -12,7 +12,8 @@ type journalSlice struct {
 	// previous is the index of the mailbox's preceding slice, plus 1, or 0.
 	previous, uid, update uint32
 	// gapAndTag has the gap's length above the key packet's tag.
-	gapAndTag uint32
+	gapAndTag  uint32
+	deliveryID int64
 }
 
 // journalUpdate is the rest of an entry.
@@ -32,7 +33,7 @@ func (e tailEntry) getNumbers() entryNumbers {
 		fieldUID: int64(e.uid), fieldGapLength: int64(e.gapAndTag >> tagBitCount), fieldKeyPacketTag: int64(e.gapAndTag % (1 << tagBitCount)),
 		fieldPack: e.pack, fieldBlob: e.blob, fieldReceived: e.received, fieldClockOffset: e.clockOffset, fieldSize: int64(e.size),
 		fieldOffset: int64(e.offset), fieldKeyPacketsLength: int64(e.keyPacketsLength), fieldSenderLength: int64(e.senderLength),
-		fieldKeyPacketLength: int64(e.keyPacketLength), fieldBits: int64(e.bits),
+		fieldKeyPacketLength: int64(e.keyPacketLength), fieldBits: int64(e.bits), fieldDeliveryID: e.deliveryID,
 	}
 }
 
@@ -56,7 +57,7 @@ type generation struct {
 }
 
 func (g *generation) measure() int {
-	const rowBytes, sliceBytes, updateBytes, mailboxBytes = 8, 16, 56, 48
+	const rowBytes, sliceBytes, updateBytes, mailboxBytes = 8, 24, 56, 48
 	return len(g.rowEnds)*rowBytes + g.slices.Len()*sliceBytes + g.updates.Len()*updateBytes + g.heads.Len()*mailboxBytes
 }
 
@@ -94,6 +95,7 @@ func (g *generation) addRow(value []byte, slots []*journalSlot) error {
 		head := g.heads.At(slot.mailbox)
 		*head = 1 + g.slices.Append(journalSlice{
 			previous: *head, uid: uint32(n[fieldUID]), update: uint32(g.updates.Len() - 1), gapAndTag: uint32(n[fieldGapLength]<<tagBitCount | n[fieldKeyPacketTag]),
+			deliveryID: n[fieldDeliveryID],
 		})
 	}
 	g.rowEnds = append(g.rowEnds, uint32(g.slices.Len()))

@@ -7,13 +7,15 @@ import (
 	"math"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/keytable"
 	"example.org/vostok/internal/relay/store"
 )
 
-const headerVersion = 1
+// A header row of version 1 lacks the fields of the fetched index.
+const oldestHeaderVersion, headerVersion = 1, 2
 
 // header is all that a delivery needs to know of a mailbox. It has no pointer, so that
 // the headers of all mailboxes cost the garbage collector nothing.
@@ -50,6 +52,9 @@ type header struct {
 	// firstUID is a lower bound of all UIDs. Scans start there, to skip the
 	// tombstones of deleted messages.
 	firstUID uint32
+	// indexedUID is the UID up to which the acknowledgements of devices have reached the fetched
+	// index, which has fetchedIDCount IDs.
+	indexedUID, fetchedIDCount uint32
 	// uidValidity is zero unless the mailbox was imported.
 	uidValidity uint32
 	// uidSkip is the part of the epoch's that nextUID includes.
@@ -124,10 +129,14 @@ func bypassCache(reader store.Reader) store.Reader {
 }
 
 func (h *header) decode(value []byte) error {
-	row := store.NewDecoder(value, headerVersion)
+	version := store.SelectVersion(value, oldestHeaderVersion, headerVersion)
+	row := store.NewDecoder(value, version)
 	h.firstUID, h.nextUID, h.messageCount = uint32(row.ReadUint()), uint32(row.ReadUint()), uint32(row.ReadUint())
 	h.chatBytes, h.updateBytes, h.uidValidity, h.uidSkip = int64(row.ReadUint()), int64(row.ReadUint()), uint32(row.ReadUint()), row.ReadUint()
 	h.isDraining, h.isFull, h.tailUID = row.ReadBool(), row.ReadBool(), h.nextUID
+	if version > oldestHeaderVersion {
+		h.indexedUID, h.fetchedIDCount = uint32(row.ReadUint()), uint32(row.ReadUint())
+	}
 	if err := row.Finish(); err != nil {
 		return fmt.Errorf("read mailbox header: %w", err)
 	}
@@ -138,7 +147,7 @@ func (h *header) appendRow(buffer []byte) []byte {
 	buffer = append(buffer, headerVersion)
 	for _, number := range [...]int64{
 		int64(h.firstUID), int64(h.tailUID), int64(h.messageCount - h.tailLength), h.chatBytes, h.updateBytes - h.tailBytes,
-		int64(h.uidValidity), int64(h.uidSkip), packBit(h.isDraining, 1), packBit(h.isFull, 1),
+		int64(h.uidValidity), int64(h.uidSkip), packBit(h.isDraining, 1), packBit(h.isFull, 1), int64(h.indexedUID), int64(h.fetchedIDCount),
 	} {
 		buffer = binary.AppendUvarint(buffer, uint64(number))
 	}
@@ -228,6 +237,11 @@ func (s *Service) scanMessages(reader store.Reader, current handle, firstUID uin
 	}
 	return err
 }
+
+func (h *header) getIndexBytes() int64 { return int64(h.fetchedIDCount) * api.DeliveryIDSize }
+
+// getUpdateUsage returns what counts against the update quota.
+func (h *header) getUpdateUsage() int64 { return h.updateBytes + h.getIndexBytes() }
 
 func (h *header) addTotals(message *Message, sign int64) {
 	h.messageCount += uint32(sign)

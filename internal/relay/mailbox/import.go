@@ -14,7 +14,7 @@ import (
 
 // Imported is a message from another mail store.
 type Imported struct {
-	// Envelope has no recipients. One with a DeduplicationKey is imported at most once.
+	// Envelope has no recipients, and at most one delivery ID. One with a DeduplicationKey is imported at most once.
 	envelope.Envelope
 	// UID is kept if it is not in use yet. Zero means the next one.
 	UID      uint32
@@ -49,6 +49,7 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Importe
 		entry := Message{
 			UID: max(message.UID, nextUID), From: message.From, Class: message.Class, Size: message.GetSize(), Received: message.Received,
 			Flags: message.Flags & flagsMask, storedAt: now.Add(-max(s.clock.Now().Sub(message.Received), 0)), isLocalOnly: true,
+			DeliveryID: message.GetDeliveryID(0),
 		}
 		if entry.blob, err = message.StoreData(tx, 1); err != nil {
 			return nil, err

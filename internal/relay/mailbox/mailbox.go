@@ -9,7 +9,8 @@
 //
 // A mailbox is a header (header.go), its devices (device.go), runs of entries (entry.go),
 // and a tail of slices that are still in the journal (journal.go). The bytes of slices
-// are in packs (pack.go). docs/mailboxes.md has the rules.
+// are in packs (pack.go). Entries keep their delivery IDs, which pass to the fetched index
+// (fetched_index.go), and [Service.FindDeliveries] looks them up. docs/mailboxes.md has the rules.
 package mailbox
 
 import (
@@ -45,7 +46,10 @@ const (
 	tableQuarantine                                // local part, former UID -> run of one entry
 )
 
-// maxMemoryBytes holds the headers of 800,000 mailboxes, and up to 12 million slices.
+// tableFetchedIDs maps a local part, a week and a sequence number to a row of the fetched index.
+const tableFetchedIDs = store.TableMailboxExtension
+
+// maxMemoryBytes holds the headers of 800,000 mailboxes, and up to 8 million slices.
 const maxMemoryBytes = 320 << 20
 
 const day = 24 * time.Hour
@@ -236,7 +240,7 @@ func (s *Service) SetDraining(tx *store.Tx, owner address.Address, isDraining bo
 	}
 	withDevices, err := s.loadState(tx, owner)
 	if err == nil {
-		_, err = s.deleteThrough(tx, current, withDevices.getAcknowledgedUID())
+		_, err = s.applyAcknowledgements(tx, withDevices)
 	}
 	return err
 }

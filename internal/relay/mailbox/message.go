@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -71,18 +72,44 @@ func (s *Service) UpdateFlags(tx *store.Tx, owner address.Address, uid uint32, c
 // UpdateFlagsOfAll is UpdateFlags for many messages, at a fraction of the cost. It
 // passes the result for each one that exists to report, in ascending order.
 func (s *Service) UpdateFlagsOfAll(tx *store.Tx, owner address.Address, uids []uint32, cleared, set Flags, report func(uid uint32, flags Flags)) error {
-	current, err := s.openMailbox(tx, owner)
+	return s.editClientState(tx, owner, uids, func(message *Message) (isFetched bool) {
+		message.Flags = message.Flags&^cleared | set&flagsMask
+		report(message.UID, message.Flags)
+		return set&acknowledgingFlags != 0
+	})
+}
+
+// SetSeenBeforeFetch is UpdateFlagsOfAll for the FlagSeen that a FETCH sets before it has sent
+// the messages, which therefore do not count as fetched.
+func (s *Service) SetSeenBeforeFetch(tx *store.Tx, owner address.Address, uids []uint32, report func(uid uint32, flags Flags)) error {
+	return s.editClientState(tx, owner, uids, func(message *Message) (isFetched bool) {
+		message.Flags |= FlagSeen
+		report(message.UID, message.Flags)
+		return false
+	})
+}
+
+// editClientState calls edit for each of uids that exists. If no device is linked, it adds the IDs
+// of those for which edit returns true to the fetched index.
+func (s *Service) editClientState(tx *store.Tx, owner address.Address, uids []uint32, edit func(*Message) (isFetched bool)) error {
+	current, err := s.loadState(tx, owner)
 	if err == nil && current.tailLength > 0 {
-		err = s.indexTail(tx, current)
+		err = s.indexTail(tx, current.handle)
 	}
 	if err != nil {
 		return err
 	}
-	return editMessages(tx, current, uids, func(message *Message) (isKept bool, err error) {
-		message.Flags = message.Flags&^cleared | set&flagsMask
-		report(message.UID, message.Flags)
+	var fetchedIDs []api.DeliveryID
+	err = editMessages(tx, current.handle, uids, func(message *Message) (isKept bool, err error) {
+		if edit(message) && !message.isFetched && len(current.devices) == 0 {
+			fetchedIDs, message.isFetched = message.appendDeliveryIDs(fetchedIDs), true
+		}
 		return true, nil
 	})
+	if err != nil {
+		return err
+	}
+	return s.recordFetchedIDs(tx, current.handle, fetchedIDs)
 }
 
 // Expunge deletes those of the given messages that have FlagDeleted and that no
@@ -122,7 +149,7 @@ func (s *Service) deleteMessages(tx *store.Tx, current handle, uids []uint32, is
 	return s.saveDeletion(tx, current, &deleted)
 }
 
-// editFunc may change the flags of a message, or delete it.
+// editFunc may change the flags and the IDs of a message, or delete it.
 type editFunc func(*Message) (isKept bool, err error)
 
 // editMessages edits each of uids that is in a run.
@@ -147,17 +174,29 @@ func editMessages(tx *store.Tx, current handle, uids []uint32, edit editFunc) (e
 	return err
 }
 
+// mutableState is what an editFunc can change. Alias IDs are only appended or cleared.
+type mutableState struct {
+	flags             Flags
+	isFetched, isLost bool
+	deliveryID        api.DeliveryID
+	aliasCount        int
+}
+
+func (m *Message) getMutableState() mutableState {
+	return mutableState{m.Flags, m.isFetched, m.isLost, m.DeliveryID, len(m.aliasIDs)}
+}
+
 // editRun rewrites a run if edit changes or deletes any of its messages.
 func editRun(tx *store.Tx, owner address.Address, lastUID uint32, run []Message, edit editFunc) error {
 	kept, isChanged := run[:0], false
 	for index := range run {
 		message := &run[index]
-		flags, wasFetched := message.Flags, message.isFetched
+		previous := message.getMutableState()
 		isKept, err := edit(message)
 		if err != nil {
 			return err
 		}
-		if isChanged = isChanged || !isKept || message.Flags != flags || message.isFetched != wasFetched; isKept {
+		if isChanged = isChanged || !isKept || message.getMutableState() != previous; isKept {
 			kept = append(kept, *message)
 		}
 	}

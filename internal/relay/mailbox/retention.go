@@ -176,7 +176,7 @@ type sweepPlan struct {
 	// isConnected means that an open connection counts as a login.
 	isConnected    bool
 	deletesAccount bool
-	// hasLeftovers means that a long deletion was interrupted.
+	// hasLeftovers means that a long deletion was interrupted, or that fetched IDs have expired.
 	hasLeftovers bool
 	idleDevices  []Device
 	expiredUIDs  []uint32
@@ -194,13 +194,18 @@ func (s *Service) planSweep(reader store.Reader, holder account.Account, now tim
 		return plan, err
 	}
 	if holder.State == account.Deleted {
-		plan.hasLeftovers = current.messageCount > 0
+		plan.hasLeftovers = current.messageCount > 0 || current.fetchedIDCount > 0
 		return plan, nil
 	}
 	if now.Sub(holder.LastLogin) > account.LoginResolution && s.watchers.contains(holder.Address) {
 		plan.isConnected = true
 	}
-	plan.hasLeftovers = len(current.devices) > 0 && current.messageCount > 0 && current.firstUID <= current.getLowestCursor()
+	hasExpiredIDs, err := hasFetchedIDsBefore(reader, current.handle, getFirstKeptWeek(now))
+	if err != nil {
+		return plan, err
+	}
+	plan.hasLeftovers = hasExpiredIDs ||
+		current.messageCount > 0 && (current.firstUID <= current.getAcknowledgedUID() || current.indexedUID < current.getFetchedUID())
 	if plan.idleDevices, err = s.listIdleDevices(reader, current, now); err != nil {
 		return plan, err
 	}
@@ -260,7 +265,7 @@ func (s *Service) sweepAccount(ctx context.Context, plan sweepPlan, now time.Tim
 			return err
 		})
 		if err == nil && hasLeftovers {
-			err = s.deleteLeftovers(ctx, plan.owner)
+			err = s.deleteLeftovers(ctx, plan.owner, now)
 		}
 		if err != nil || len(plan.expiredUIDs) < maxDeletions || plan.deletesAccount {
 			return err
@@ -317,7 +322,7 @@ func (s *Service) applySweepPlan(tx *store.Tx, plan sweepPlan, now time.Time) (h
 		}
 		return isDeleted
 	})
-	return len(current.devices) > 0, errors.Join(err, recordErr)
+	return plan.hasLeftovers || len(current.devices) > 0, errors.Join(err, recordErr)
 }
 
 // DeleteAccount deletes an account at once, and its mail in the background.
@@ -329,7 +334,11 @@ func (s *Service) DeleteAccount(tx *store.Tx, owner address.Address) error {
 	if err := s.SetDraining(tx, owner, false); err != nil {
 		return err
 	}
-	return s.DeleteThrough(tx, owner, math.MaxUint32)
+	current, err := s.openMailbox(tx, owner)
+	if err == nil {
+		_, err = s.deleteEverything(tx, current)
+	}
+	return err
 }
 
 // deleteThrough deletes the messages up to and including lastUID. It leaves all but
@@ -339,16 +348,34 @@ func (s *Service) deleteThrough(tx *store.Tx, current handle, lastUID uint32) (h
 		return false, nil
 	}
 	if hasMore, err = s.deleteOldest(tx, current, func(message *Message) bool { return message.UID <= lastUID }); hasMore {
-		tx.OnCommit(func() {
-			s.cleanups.add(current.owner)
-			signal(s.cleanupNeeded)
-		})
+		s.scheduleCleanup(tx, current.owner)
 	}
 	return hasMore, err
 }
 
-// deleteLeftovers deletes the mail of a deleted account, or that every device has.
-func (s *Service) deleteLeftovers(ctx context.Context, owner address.Address) (err error) {
+func (s *Service) scheduleCleanup(tx *store.Tx, owner address.Address) {
+	tx.OnCommit(func() {
+		s.cleanups.add(owner)
+		signal(s.cleanupNeeded)
+	})
+}
+
+// deleteEverything deletes one step of the mail and the fetched index of a deleted account.
+func (s *Service) deleteEverything(tx *store.Tx, current handle) (hasMore bool, err error) {
+	hasMoreIDs, err := s.deleteFetchedIDs(tx, current, math.MaxUint32)
+	if err != nil {
+		return false, err
+	}
+	if hasMoreIDs {
+		s.scheduleCleanup(tx, current.owner)
+	}
+	hasMore, err = s.deleteThrough(tx, current, math.MaxUint32)
+	return hasMore || hasMoreIDs, err
+}
+
+// deleteLeftovers deletes all of a deleted account. Of another, it deletes the mail that every device
+// has, and the fetched IDs that have expired at the time now.
+func (s *Service) deleteLeftovers(ctx context.Context, owner address.Address, now time.Time) (err error) {
 	for hasMore := true; hasMore && err == nil; {
 		err = s.store.UpdateWithin(ctx, cleanupDelay, func(tx *store.Tx) error {
 			holder, _, err := s.accounts.Get(tx.BypassCache(), owner)
@@ -356,10 +383,13 @@ func (s *Service) deleteLeftovers(ctx context.Context, owner address.Address) (e
 				return err
 			}
 			current, err := s.loadState(tx, owner)
-			if err == nil && holder.State == account.Deleted {
-				hasMore, err = s.deleteThrough(tx, current.handle, math.MaxUint32)
-			} else if err == nil {
-				hasMore, err = s.deleteThrough(tx, current.handle, current.getAcknowledgedUID())
+			if err != nil {
+				return err
+			}
+			if holder.State == account.Deleted {
+				hasMore, err = s.deleteEverything(tx, current.handle)
+			} else if hasMore, err = s.applyAcknowledgements(tx, current); err == nil && !hasMore {
+				hasMore, err = s.deleteFetchedIDs(tx, current.handle, getFirstKeptWeek(now))
 			}
 			return err
 		})
@@ -380,7 +410,7 @@ func (s *Service) runCleanups(ctx context.Context) {
 			s.logError(ctx, "cannot count refused mail", s.store.UpdateWithin(ctx, cleanupDelay, func(tx *store.Tx) error { return s.addArrivals(tx, int(count)) }))
 		}
 		for _, owner := range s.cleanups.takeAll() {
-			s.logError(ctx, "cannot delete mail", s.deleteLeftovers(ctx, owner))
+			s.logError(ctx, "cannot delete mail", s.deleteLeftovers(ctx, owner, s.expiryClock.Now()))
 		}
 	}
 }

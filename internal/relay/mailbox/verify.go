@@ -34,6 +34,9 @@ func (s *Service) Verify(reader store.Reader) (totals Totals, err error) {
 			err = fmt.Errorf("found %d messages of %d bytes, expected %d of %d", actual.messageCount, actual.chatBytes+actual.updateBytes,
 				expected.messageCount, expected.chatBytes+expected.updateBytes)
 		}
+		if err == nil {
+			err = verifyFetchedIndex(reader, expected)
+		}
 		if err != nil {
 			return false, fmt.Errorf("mailbox of %s: %w", holder.Address, err)
 		}
@@ -44,6 +47,18 @@ func (s *Service) Verify(reader store.Reader) (totals Totals, err error) {
 		return true, nil
 	})
 	return totals, err
+}
+
+func verifyFetchedIndex(reader store.Reader, expected handle) error {
+	idCount := 0
+	err := scanFetchedRows(reader, handle{&header{fetchedIDCount: 1}, expected.owner}, 0, func(_ []byte, _ weekNumber, row fetchedRow) (bool, error) {
+		idCount += row.countIDs()
+		return true, nil
+	})
+	if err == nil && idCount != int(expected.fetchedIDCount) {
+		err = fmt.Errorf("found %d fetched IDs, expected %d", idCount, expected.fetchedIDCount)
+	}
+	return err
 }
 
 func verifyBody(reader store.Reader, message *Message) error {

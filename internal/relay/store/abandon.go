@@ -52,3 +52,25 @@ func (d *Disk) isDamageAccepted(blob locatedBlob, offset, length int64, readErr 
 	isNew := func(index int64) bool { return !slices.Contains(abandonedIndexes, index) }
 	return len(unreadableIndexes) > 0 && !slices.ContainsFunc(unreadableIndexes, isNew), nil
 }
+
+// IsBlobDamaged reports, without reading it, whether a part of a blob is known to be
+// damaged or has been given up. reader must see a reference to the blob.
+func (d *Disk) IsBlobDamaged(reader Reader, id BlobID) (bool, error) {
+	parts := []BlobID{id}
+	if id.isChunked() {
+		list, err := readChunkList(reader, id)
+		if err != nil {
+			return false, err
+		}
+		parts = list.chunks
+	}
+	for _, part := range parts {
+		d.damage.mutex.Lock()
+		_, isListed := d.damage.blobs[part]
+		d.damage.mutex.Unlock()
+		if _, isAbandoned, err := d.getRows().Get(buildAbandonedKey(part)); err != nil || isListed || isAbandoned {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

@@ -130,6 +130,14 @@ func (d *Decoder) ReadInt() int64 {
 // ReadSharedBytes is ReadBytes without the copy: the result is part of the row.
 func (d *Decoder) ReadSharedBytes() []byte { return slices.Clip(d.consumeBytes(d.ReadUint())) }
 
+// ReadFixed64 reads eight big-endian bytes, which suit a random number better than a varint.
+func (d *Decoder) ReadFixed64() uint64 {
+	if field := d.consumeBytes(8); field != nil {
+		return binary.BigEndian.Uint64(field)
+	}
+	return 0
+}
+
 // ReadRemainingBytes returns the rest of the row, without a copy.
 func (d *Decoder) ReadRemainingBytes() []byte { return d.consumeBytes(uint64(len(d.remaining))) }
 

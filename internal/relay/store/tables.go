@@ -55,8 +55,10 @@ const (
 	TableReplica      Table = 0x90
 	TableShutdown     Table = 0xa0
 	TableCertificate  Table = 0xb0
-	TableAdmission    Table = 0xd0
-	TablePush         Table = 0xe0
+	// TableMailboxExtension is the second range of the mailboxes.
+	TableMailboxExtension Table = 0xc0
+	TableAdmission        Table = 0xd0
+	TablePush             Table = 0xe0
 	// TableQueueExtension is the second range of the queue.
 	TableQueueExtension Table = 0xf0
 )

@@ -3,7 +3,10 @@
 package mailboxtest
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"io"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -64,6 +67,7 @@ func (f *Fixture) openStore() {
 	var err error
 	f.Store, err = store.Open("store", store.Options{FS: errorfs.Wrap(f.fileSystem, errorfs.InjectorFunc(f.injectReadError)), CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 	f.checkError(err)
+	f.checkError(f.Store.BeginEpoch(context.Background()))
 	expiryClock := f.Clock.NewSteady(f.Clock.Now())
 	f.Accounts = account.New(account.Dependencies{Store: f.Store, Clock: expiryClock, Domain: Domain})
 	f.Mailboxes = mailbox.New(mailbox.Dependencies{
@@ -91,6 +95,23 @@ func (f *Fixture) checkError(err error) {
 func (f *Fixture) SimulatePowerLoss() {
 	f.fileSystem = f.fileSystem.CrashClone(vfs.CrashCloneCfg{})
 	f.checkError(f.Store.Close())
+	f.openStore()
+}
+
+// DamageText flips a bit in each stored copy of text, and replaces the services.
+func (f *Fixture) DamageText(text string) {
+	f.checkError(f.Store.Close())
+	const directory = "store/segments/"
+	names, err := f.fileSystem.List(directory)
+	f.checkError(err)
+	for _, name := range names {
+		file, err := f.fileSystem.OpenReadWrite(directory+name, vfs.WriteCategoryUnspecified)
+		f.checkError(err)
+		content, err := io.ReadAll(file)
+		f.checkError(err)
+		_, err = file.WriteAt(bytes.ReplaceAll(content, []byte(text), append([]byte{text[0] ^ 1}, text[1:]...)), 0)
+		f.checkError(errors.Join(err, file.Sync(), file.Close()))
+	}
 	f.openStore()
 }
 

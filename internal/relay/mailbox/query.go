@@ -1,0 +1,130 @@
+package mailbox
+
+import (
+	"context"
+	"errors"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/store"
+)
+
+// FindDeliveries returns the answer for each ID of each query, from one linearizable view. The
+// status is DeliveryFetched, DeliveryStored with its position, DeliveryWait for a mailbox that
+// would not take the mail, or DeliveryAbsent. It reads each mailbox once.
+func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuery) ([][]api.DeliveryAnswer, error) {
+	lookups := map[address.Address]*lookup{}
+	var ordered []*lookup
+	for _, query := range queries {
+		current := lookups[query.Address]
+		if current == nil {
+			current = &lookup{owner: query.Address, statuses: make(map[api.DeliveryID]api.DeliveryStatus, len(query.IDs))}
+			lookups[query.Address], ordered = current, append(ordered, current)
+		}
+		for _, id := range query.IDs {
+			current.statuses[id] = api.DeliveryAbsent
+		}
+	}
+	var position api.Position
+	err := s.store.View(ctx, func(reader store.Reader) (err error) {
+		position, err = store.ReadPosition(reader)
+		for index := 0; index < len(ordered) && err == nil; index++ {
+			err = errors.Join(s.runLookup(reader, ordered[index]), ctx.Err())
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	answers := make([][]api.DeliveryAnswer, len(queries))
+	for queryIndex, query := range queries {
+		current := lookups[query.Address]
+		answers[queryIndex] = make([]api.DeliveryAnswer, len(query.IDs))
+		for index, id := range query.IDs {
+			answer := &answers[queryIndex][index]
+			if answer.Status = current.statuses[id]; answer.Status == api.DeliveryStored {
+				answer.Position = position
+			} else if answer.Status == api.DeliveryAbsent && current.waitCause != "" {
+				answer.Status, answer.Cause = api.DeliveryWait, current.waitCause
+			}
+		}
+	}
+	return answers, nil
+}
+
+// lookup is the IDs that one call of FindDeliveries looks for in one mailbox.
+type lookup struct {
+	owner    address.Address
+	statuses map[api.DeliveryID]api.DeliveryStatus
+	// waitCause is set if the mailbox takes no mail.
+	waitCause api.DeliveryCause
+}
+
+// canFetch reports whether the mail of holder can still reach its owner, as that of a retired account can.
+func canFetch(holder account.Account) bool {
+	return holder.State != account.Deleted && holder.Restriction != account.Banned
+}
+
+func (s *Service) runLookup(reader store.Reader, l *lookup) error {
+	holder, found, err := s.accounts.Get(reader, l.owner)
+	if !found || !holder.IsReceiving() {
+		l.waitCause = api.CauseNoMailbox
+	}
+	if err != nil || !found || !canFetch(holder) {
+		return err
+	}
+	current, err := s.openHeader(reader, l.owner)
+	if err != nil {
+		return err
+	}
+	if current.isFull && l.waitCause == "" {
+		l.waitCause = api.CauseMailboxFull
+	}
+	absentCount, thisWeek := len(l.statuses), computeWeek(s.expiryClock.Now())
+	err = scanFetchedRows(reader, current, 0, func(_ []byte, week weekNumber, row fetchedRow) (bool, error) {
+		status := api.DeliveryStored
+		if week < thisWeek {
+			status = api.DeliveryFetched
+		}
+		absentCount -= l.matchRow(row, status)
+		return absentCount > 0, nil
+	})
+	if err != nil || absentCount == 0 {
+		return err
+	}
+	var ids []api.DeliveryID
+	return s.scanMessages(reader, current, 0, func(message *Message) (bool, error) {
+		ids = message.appendDeliveryIDs(ids[:0])
+		for _, id := range ids {
+			if l.statuses[id] != api.DeliveryAbsent {
+				continue
+			}
+			if isReadable, err := s.isReadable(reader, message); err != nil || !isReadable {
+				return true, err
+			}
+			l.statuses[id], absentCount = api.DeliveryStored, absentCount-1
+		}
+		return absentCount > 0, nil
+	})
+}
+
+// matchRow gives status to the absent IDs that row has, and returns their number.
+func (l *lookup) matchRow(row fetchedRow, status api.DeliveryStatus) (matchCount int) {
+	// A binary search costs about as much as this many lookups in statuses.
+	const searchCost = 4
+	if len(l.statuses)*searchCost < row.countIDs() {
+		for id, previous := range l.statuses {
+			if previous == api.DeliveryAbsent && row.contains(id) {
+				l.statuses[id], matchCount = status, matchCount+1
+			}
+		}
+		return matchCount
+	}
+	for index := range row.countIDs() {
+		if id := row.getID(index); l.statuses[id] == api.DeliveryAbsent {
+			l.statuses[id], matchCount = status, matchCount+1
+		}
+	}
+	return matchCount
+}
