@@ -46,7 +46,7 @@ func newGroup(state *group.Group) Group {
 // CreateGroup creates a group of the user and the given contacts. They and the
 // user's other devices learn of it with its first message.
 func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (Group, error) {
-	state, now := &group.Group{ID: group.NewID()}, c.Clock.Now()
+	state, now := &group.Group{ID: group.NewID()}, group.GetCreationTime()
 	if state.Rename(profile.NormalizeName(name), now); state.Name == "" {
 		return Group{}, errEmptyGroupName
 	}
@@ -125,11 +125,11 @@ func (c *Service) FindGroup(query string) (Group, error) {
 // AddGroupMember adds a contact to a group. Like the other changes of a group, it
 // sends a message to the members, in the way that SendDraft does.
 func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (Group, error) {
-	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group) (string, map[string]string, error) {
+	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		if state.HasMember(member) {
 			return "", nil, fmt.Errorf("%s is already a member of %q", member, state.Name)
 		}
-		if err := addMember(tx, state, member, c.Clock.Now()); err != nil {
+		if err := addMember(tx, state, member, now); err != nil {
 			return "", nil, err
 		}
 		return "Added " + describeMember(state, member) + ".", group.BuildMemberHeaders(member, false), nil
@@ -139,13 +139,14 @@ func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.
 // RemoveGroupMember removes a member, who is told so. With the user's own
 // fingerprint, it leaves the group.
 func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (Group, error) {
-	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group) (string, map[string]string, error) {
+	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		if !state.HasMember(member) {
 			return "", nil, fmt.Errorf("%s is not a member of %q", member, state.Name)
 		}
-		state.SetMember(member, true, c.Clock.Now())
+		state.SetMember(member, true, now)
 		headers := group.BuildMemberHeaders(member, true)
 		if member == c.Fingerprint() {
+			state.FindMember(member).HasLeft = true
 			return "I left the group.", headers, nil
 		}
 		// The member may hold the invite link.
@@ -161,9 +162,9 @@ func describeMember(state *group.Group, member profile.Fingerprint) string {
 
 // RenameGroup sets the name of a group.
 func (c *Service) RenameGroup(ctx context.Context, id, name string) (Group, error) {
-	return c.changeGroup(ctx, id, func(_ *store.Tx, state *group.Group) (string, map[string]string, error) {
+	return c.changeGroup(ctx, id, func(_ *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		headers := group.BuildRenameHeaders(state.Name)
-		if state.Rename(profile.NormalizeName(name), c.Clock.Now()); state.Name == "" {
+		if state.Rename(profile.NormalizeName(name), now); state.Name == "" {
 			return "", nil, errEmptyGroupName
 		}
 		return fmt.Sprintf("Renamed the group to %q.", state.Name), headers, nil
@@ -171,14 +172,18 @@ func (c *Service) RenameGroup(ctx context.Context, id, name string) (Group, erro
 }
 
 // changeGroup stores a change together with its message, which goes to the
-// members from before and after the change.
-func (c *Service) changeGroup(ctx context.Context, id string, change func(*store.Tx, *group.Group) (text string, headers map[string]string, err error)) (result Group, err error) {
+// members from before and after the change. The relay's clock dates it, and so orders it among concurrent changes.
+func (c *Service) changeGroup(ctx context.Context, id string, change func(*store.Tx, *group.Group, time.Time) (text string, headers map[string]string, err error)) (result Group, err error) {
+	now, err := c.fetchRelayTime(ctx)
+	if err != nil {
+		return Group{}, err
+	}
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
 		state, err := c.requireMembership(tx, id)
 		if err != nil {
 			return err
 		}
-		text, headers, err := change(tx, state)
+		text, headers, err := change(tx, state, now)
 		if err != nil {
 			return err
 		}
@@ -219,19 +224,19 @@ func recordGroupState(row *store.Message, state *group.Group) {
 
 // mergeView stores the view of a group that the received row carries. It returns
 // whether the sender may change the group.
-func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, isNew bool) (isMember bool, err error) {
+func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, arrivedAt time.Time, isNew bool) (isMember bool, err error) {
 	isRemovedAfterLeaving := false
 	var seenErr error
 	err = c.updateGroup(tx, view.ID, view, func(state *group.Group) {
-		if view.Subject != "" || view.IsRename || state.IsStale(c.Clock.Now().Unix()) {
+		if !view.IsCausal && (view.Subject != "" || view.IsRename || state.IsStale(arrivedAt.Unix())) {
 			var seenAt time.Time
 			seenAt, seenErr = findLatestSeenDate(tx, row)
 			view.LatestSeenAt = max(seenAt.Unix(), 0)
 		}
 		subject := state.FindMember(view.Subject)
-		hasLeft := subject != nil && subject.Removed && subject.Origin.Sender == view.Subject
+		hasLeft := subject != nil && subject.HasLeft
 		isMember = !state.HasMember(c.Fingerprint()) || state.HasMember(view.Sender)
-		state.Merge(view, c.Fingerprint(), c.Clock.Now(), isNew)
+		state.Merge(view, c.Fingerprint(), arrivedAt, isNew)
 		isRemovedAfterLeaving = hasLeft && isNew && isMember && view.Subject != view.Sender && !view.HasMember(view.Subject)
 	})
 	if err = errors.Join(err, seenErr); err == nil && isRemovedAfterLeaving {
@@ -258,7 +263,7 @@ func (c *Service) MergeSiblingGroup(tx *store.Tx, received *group.Group, timers 
 }
 
 // updateGroup stores the result of merge, which adds view, or a sibling's state if view is empty. It awaits
-// the keys of new members, and withdraws the invite link if a member other than the sender is removed.
+// the keys of new members, and withdraws the invite link if a member is removed, as opposed to leaving.
 func (c *Service) updateGroup(tx *store.Tx, id string, view *group.View, merge func(*group.Group)) error {
 	previous, found, err := tx.GetGroup(id)
 	if err != nil {
@@ -288,12 +293,15 @@ func (c *Service) updateGroup(tx *store.Tx, id string, view *group.View, merge f
 			return err
 		}
 	}
+	own := cmp.Or(previous.FindMember(c.Fingerprint()), &group.Member{})
 	for _, member := range state.Members {
 		stored := previous.FindMember(member.Fingerprint)
-		switch isChanged := stored == nil || stored.Removed != member.Removed; {
-		case member.Removed && isChanged && member.Fingerprint != view.Sender:
+		// Nobody who was removed before the user's addition has had the user's link.
+		isNewRemoval := stored == nil && (member.ChangedAt >= own.ChangedAt || member.Fingerprint == view.Subject) || stored != nil && (!stored.Removed || stored.HasLeft)
+		switch {
+		case member.Removed && !member.HasLeft && isNewRemoval:
 			err = tx.DeleteInvitation(id)
-		case !member.Removed && (isChanged || stored.Address != member.Address):
+		case !member.Removed && (stored == nil || stored.Removed || stored.Address != member.Address):
 			err = c.Contacts.AddGroupMember(tx, member)
 		}
 		if err != nil {

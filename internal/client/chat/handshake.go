@@ -100,7 +100,7 @@ func (c *Service) applyStep(tx *store.Tx, incoming *IncomingMail) error {
 		if used.Group == "" {
 			return c.queueStep(tx, sender, map[string]string{headerStep: stepContactAdded})
 		}
-		return queueAdmission(tx, admission{Token: used.Token, Joiner: sender, RequestedAt: clock.Earliest(incoming.ArrivedAt, c.Clock.Now())})
+		return queueAdmission(tx, admission{Token: used.Token, Joiner: sender, RequestedAt: c.getArrivalTime(incoming)})
 	}
 	handshakes, err := tx.ListHandshakes()
 	for _, handshake := range handshakes {

@@ -79,7 +79,7 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 	}
 	var row store.Message
 	if isBlocked {
-		err = c.discardBlockedMessage(tx, received)
+		err = c.discardBlockedMessage(tx, incoming)
 	} else if !isIgnored {
 		row, err = c.storeReceivedMessage(tx, incoming)
 	}
@@ -218,8 +218,9 @@ func (c *Service) dropOutdatedGossipPermission(tx *store.Tx, view *group.View, r
 }
 
 // discardBlockedMessage leaves a tombstone, so that no copy of the message is shown later. In a
-// group, its removals and its change of the timer apply, since the user's messages depend on them.
-func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received) error {
+// group, its list of members and its change of the timer apply, since the user's messages depend on them.
+func (c *Service) discardBlockedMessage(tx *store.Tx, incoming *IncomingMail) error {
+	received := incoming.Received
 	row, view := c.decodeRowAndView(received)
 	tombstone := newTombstone(row, row.MessageID)
 	tombstone.Details.IsDiscarded = true
@@ -240,12 +241,7 @@ func (c *Service) discardBlockedMessage(tx *store.Tx, received *pgpmime.Received
 		return err
 	}
 	view.Name, view.IsComplete, view.LacksKeys = "", false, false
-	view.Members = slices.DeleteFunc(view.Members, func(member group.Member) bool {
-		stored := state.FindMember(member.Fingerprint)
-		undoesOwnRemoval := stored != nil && stored.Removed && stored.Origin.Sender == view.Sender
-		return !member.Removed && !undoesOwnRemoval
-	})
-	isMember, err := c.mergeView(tx, row, view, tombstone.ID != 0)
+	isMember, err := c.mergeView(tx, row, view, c.getArrivalTime(incoming), tombstone.ID != 0)
 	if err != nil || !isMember || tombstone.ID == 0 || !isTimerChange(row) {
 		return err
 	}
@@ -281,7 +277,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 		if err := c.dropOutdatedGossipPermission(tx, view, received); err != nil {
 			return row, err
 		}
-		if isMember, err = c.mergeView(tx, row, view, !isDuplicate); err == nil && !isMember && !isDuplicate && group.IsChange(received.Headers) {
+		if isMember, err = c.mergeView(tx, row, view, c.getArrivalTime(incoming), !isDuplicate); err == nil && !isMember && !isDuplicate && group.IsChange(received.Headers) {
 			err = keepEarlyChange(tx, view)
 		}
 		if err != nil {

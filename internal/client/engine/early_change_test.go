@@ -45,6 +45,7 @@ func TestIgnoredDepartureUndoesNoLaterAddition(t *testing.T) {
 	departure := buildMemberChange(state.Clone(), dave, true, start.Add(3*time.Minute)) // Dave's clock is fast.
 	d.receiveDated(bob, start, buildMemberChange(state, dave, true, start.Add(time.Minute)))
 	d.receiveDated(dave, start, departure)
+	state.Merge(group.Decode(departure, dave.Identity.Fingerprint()), bob.Identity.Fingerprint(), start, true)
 	d.receiveDated(bob, start, buildMemberChange(state, dave, false, start.Add(2*time.Minute)))
 	if stored, err := d.GetGroup(state.ID); err != nil || !slices.Contains(stored.Members, dave.Identity.Fingerprint()) {
 		t.Errorf("members = %v, expected the added one; error %v", stored.Members, err)

@@ -4,10 +4,9 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/knownissue"
 )
 
-func TestKnownIssueOvertakenDepartureWithdrawsTheInviteLink(t *testing.T) {
+func TestOvertakenDepartureKeepsTheInviteLink(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
 	expected, err := alice.GetInviteLink(group.ID)
 	requireNoError(t, err)
@@ -22,5 +21,7 @@ func TestKnownIssueOvertakenDepartureWithdrawsTheInviteLink(t *testing.T) {
 	alice.syncUntilStored("I left the group.")
 	actual, err := alice.GetInviteLink(group.ID)
 	requireNoError(t, err)
-	knownissue.ExpectFailure(t, actual == expected, "the invite link has changed")
+	if actual != expected {
+		t.Error("the invite link has changed")
+	}
 }

@@ -8,10 +8,9 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/knownissue"
 )
 
-func TestOmissionRemovesAMemberOnlyAfterMissedMessages(t *testing.T) {
+func TestOmissionByVostokRemovesNobody(t *testing.T) {
 	for name, hasMissedMessage := range map[string]bool{"quiet group": false, "missed message": true} {
 		t.Run(name, func(t *testing.T) {
 			created, omitted, bob, sender := startGroup(t)
@@ -31,14 +30,14 @@ func TestOmissionRemovesAMemberOnlyAfterMissedMessages(t *testing.T) {
 			sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
 			bob.syncAndExpectInbox("1", "2")
 			stored, err := bob.GetGroup(created.ID)
-			if isListed := slices.Contains(stored.Members, omitted.Fingerprint()); err != nil || isListed == hasMissedMessage {
+			if isListed := slices.Contains(stored.Members, omitted.Fingerprint()); err != nil || !isListed {
 				t.Errorf("the omitted member is listed: %t, error %v", isListed, err)
 			}
 		})
 	}
 }
 
-func TestKnownIssueRestoredCreatorKeepsARemovedMember(t *testing.T) {
+func TestRestoredCreatorLearnsAnOldRemoval(t *testing.T) {
 	created, alice, bob, carol := startGroup(t)
 	backup := alice.writeBackup()
 	bob.requireGroup(bob.RemoveGroupMember(t.Context(), created.ID, carol.Fingerprint()))
@@ -48,7 +47,9 @@ func TestKnownIssueRestoredCreatorKeepsARemovedMember(t *testing.T) {
 	bob.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
 	restored.syncAndExpectInbox("2")
 	isListed := slices.Contains(restored.requireGroup(restored.GetGroup(created.ID)).Members, carol.Fingerprint())
-	knownissue.ExpectFailure(t, !isListed, "the removed member is still listed")
+	if isListed {
+		t.Error("the removed member is still listed")
+	}
 }
 
 // keepsRemovedMemberAfterAbsence restores a member 61 days after a removal that its backup lacks.
@@ -76,7 +77,7 @@ func keepsRemovedMemberAfterAbsence(t *testing.T, deletesNotice, isSenderTheCrea
 	return slices.Contains(restored.requireGroup(restored.GetGroup(created.ID)).Members, removed.Fingerprint())
 }
 
-func TestAbsentMemberLearnsARemovalFromTheOmission(t *testing.T) {
+func TestAbsentMemberLearnsAnOldRemoval(t *testing.T) {
 	for name, deletesNotice := range map[string]bool{"any member": false, "creator without the notice": true} {
 		t.Run(name, func(t *testing.T) {
 			if keepsRemovedMemberAfterAbsence(t, deletesNotice, deletesNotice) {
@@ -86,12 +87,14 @@ func TestAbsentMemberLearnsARemovalFromTheOmission(t *testing.T) {
 	}
 }
 
-func TestKnownIssueDeletedNoticeHidesARemovalFromAnAbsentMember(t *testing.T) {
-	knownissue.ExpectFailure(t, !keepsRemovedMemberAfterAbsence(t, true, false), "the removed member is still listed")
+func TestDeletedNoticeHidesNoRemovalFromAnAbsentMember(t *testing.T) {
+	if keepsRemovedMemberAfterAbsence(t, true, false) {
+		t.Error("the removed member is still listed")
+	}
 }
 
 // The sender has not heard of the omitted member, and has deleted the only message that References could name.
-func TestKnownIssueMessageWithoutReferencesExpelsAMemberOfAQuietGroup(t *testing.T) {
+func TestMessageWithoutReferencesExpelsNoMemberOfAQuietGroup(t *testing.T) {
 	created, omitted, bob, sender := startGroup(t)
 	messages, err := sender.ListMessages(chat.MessageQuery{Group: created.ID})
 	requireNoError(t, err)
@@ -108,11 +111,13 @@ func TestKnownIssueMessageWithoutReferencesExpelsAMemberOfAQuietGroup(t *testing
 	sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
 	syncInTurn(bob)
 	members := bob.requireGroup(bob.GetGroup(created.ID)).Members
-	knownissue.ExpectFailure(t, slices.Contains(members, omitted.Fingerprint()), "the members are %v, expected the omitted one too", members)
+	if !slices.Contains(members, omitted.Fingerprint()) {
+		t.Errorf("the members are %v, expected the omitted one too", members)
+	}
 }
 
 // The sender has blocked the remover, so its References end before the notice.
-func TestKnownIssueBlockedRemoverHidesARemovalFromAnAbsentMember(t *testing.T) {
+func TestBlockedRemoverHidesNoRemovalFromAnAbsentMember(t *testing.T) {
 	created, remover, bob, sender := startGroup(t)
 	removed := createTestDevice(t, remover.relays, 1)
 	remover.importDevice(removed)
@@ -130,5 +135,7 @@ func TestKnownIssueBlockedRemoverHidesARemovalFromAnAbsentMember(t *testing.T) {
 	sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
 	restored.syncUntilStored("2")
 	isListed := slices.Contains(restored.requireGroup(restored.GetGroup(created.ID)).Members, removed.Fingerprint())
-	knownissue.ExpectFailure(t, !isListed, "the removed member is still listed")
+	if isListed {
+		t.Error("the removed member is still listed")
+	}
 }

@@ -27,13 +27,15 @@ func TestKnownIssueRemovalThatItsAuthorsDepartureOvertakesIsIgnored(t *testing.T
 	knownissue.ExpectFailure(t, appliesLateRemoval(1), "the removed member is still listed")
 }
 
-func TestKnownIssueMemberWithAFastClockIgnoresAnAddition(t *testing.T) {
+func TestMemberWhoLeftWithAFastClockAcceptsAnAddition(t *testing.T) {
 	adder, leaver, now := newTestGroup(0, 1), newTestGroup(0, 1), start.Add(time.Hour)
 	adder.SetMember(formatFingerprint(1), true, now)
 	fastNow := now.Add(2 * time.Minute)
 	adder.Merge(announceMember(leaver, 1, 1, true, fastNow), formatFingerprint(0), now, true)
 	leaver.Merge(announceMember(adder, 0, 1, false, now), formatFingerprint(1), fastNow, true)
-	knownissue.ExpectFailure(t, leaver.HasMember(formatFingerprint(1)), "the added member ignores the addition")
+	if !leaver.HasMember(formatFingerprint(1)) {
+		t.Error("the added member ignores the addition")
+	}
 }
 
 // Member 1 is added again and leaves with a fast clock. Member 2 gets the departure first.

@@ -1,9 +1,10 @@
 // Package group holds the membership and name of a group chat, and their
 // encoding in the Chat-Group headers that Delta Chat uses.
 //
-// Every message carries its sender's whole view of the group. Each member's
-// entry and the name are last-writer-wins registers, so members converge in
-// whatever order messages arrive. Start at Group. The package does no I/O, and
+// Every message carries its sender's whole view of the group. Each member's entry
+// and the name are last-writer-wins registers, a change is dated above the value that it
+// replaces, and removed members stay listed. Members therefore converge in any order of
+// arrival and under any clocks. Start at Group. The package does no I/O, and
 // the JSON encoding of a Group stays readable by later releases.
 package group
 
@@ -22,10 +23,9 @@ const (
 	MaxMembers = 1000
 	// maxEntries bounds a group, removed members included, whatever others send.
 	maxEntries = 2 * MaxMembers
-	// maxClockSkew is how far ahead of the device's clock a timestamp still counts, in
-	// seconds. A greater one would block later changes, and clamping it would let a
-	// late copy undo them.
-	maxClockSkew = 10 * 60
+	// creationTimestamp dates the first members and name of a group. It reads no clock, so that every
+	// change exceeds it, also one by Delta Chat. That program takes 0 for no timestamp.
+	creationTimestamp = 1
 )
 
 // Member is a current or a removed member.
@@ -34,13 +34,12 @@ type Member struct {
 	// Address is the one under which the member became known to the group. It may be
 	// empty. Mail goes to the member's signed relay list instead.
 	Address address.Address `json:"address,omitempty"`
-	// ChangedAt is the time of the addition or removal, in Unix seconds.
-	ChangedAt int64  `json:"changed_at"`
-	Removed   bool   `json:"removed,omitempty"`
-	Origin    Origin `json:"origin,omitzero"`
-	// ContradictedAt is when a message last listed the removed member under an earlier timestamp,
-	// in Unix seconds.
-	ContradictedAt int64 `json:"contradicted_at,omitempty"`
+	// ChangedAt is the time of the addition or removal, in Unix seconds, or else just above the previous one.
+	ChangedAt int64 `json:"changed_at"`
+	Removed   bool  `json:"removed,omitempty"`
+	// HasLeft means that the member is known to have removed themselves.
+	HasLeft bool   `json:"left,omitempty"`
+	Origin  Origin `json:"origin,omitzero"`
 	// GossipedVersion is the version of the member's relay list that this device
 	// last gossiped, or nil if it has not since the member was added.
 	GossipedVersion *uint32 `json:"gossiped_version,omitempty"`
@@ -110,6 +109,9 @@ func (g *Group) ListMembers() []cert.Fingerprint {
 	return fingerprints
 }
 
+// GetCreationTime returns the time to pass to SetMember and Rename for the first state of a group.
+func GetCreationTime() time.Time { return time.Unix(creationTimestamp, 0) }
+
 // SetMember adds or removes a member. The change wins over every entry for that member
 // that the device has seen, whatever the clocks say.
 func (g *Group) SetMember(fingerprint cert.Fingerprint, removed bool, now time.Time) {
@@ -124,98 +126,6 @@ func (g *Group) SetMember(fingerprint cert.Fingerprint, removed bool, now time.T
 func (g *Group) Rename(name string, now time.Time) {
 	g.Name, g.NamedAt = name, max(now.Unix(), g.NamedAt+1, g.NameOrigin.IgnoredTimestamp+1)
 	g.NameOrigin = Origin{}
-}
-
-// Merge adds the view of a message to g, which belongs to the user self. Only a
-// member can change a group, unless the user is not in it: then the message is an
-// invitation. isNew is false for a message that the device has seen before.
-func (g *Group) Merge(view *View, self cert.Fingerprint, now time.Time, isNew bool) {
-	wasMember := g.HasMember(self)
-	if wasMember && !g.HasMember(view.Sender) {
-		return
-	}
-	origin, sentAt := Origin{StoredAt: now.Unix()}, min(view.SentAt, now.Unix())
-	if view.Sender != self {
-		origin.Sender = view.Sender
-	}
-	if !isNew {
-		view = new(*view)
-		view.Subject, view.IsRename = "", false // A copy announces nothing.
-	}
-	g.mergeName(view, origin)
-	var removals []Member
-	for _, member := range view.Members {
-		wasListed := g.HasMember(member.Fingerprint)
-		g.mergeMember(g.resolveTimestamp(view, member, origin))
-		if stored := g.FindMember(member.Fingerprint); stored != nil && stored.Removed && !member.Removed && member.ChangedAt > 0 && member.ChangedAt < stored.ChangedAt {
-			stored.ContradictedAt = now.Unix()
-		}
-		if wasListed && !g.HasMember(member.Fingerprint) && member.Fingerprint != view.Sender {
-			removals = append(removals, *g.FindMember(member.Fingerprint))
-		}
-	}
-	for _, removal := range removals {
-		g.revertLaterChanges(view, removal, self, origin)
-	}
-
-	// Messages name a removed member only for pastMemberLifetime. A device that was
-	// absent from the group for longer learns of a removal from the omission.
-	cutoff := sentAt - int64(pastMemberLifetime/time.Second)
-	// A device that has the sender's last message was not absent: the group was quiet.
-	wasQuiet := view.LatestSeenAt != 0 && view.LatestSeenAt < cutoff
-	if view.IsComplete && isNew && g.HasMember(self) && (!wasMember || g.IsStale(sentAt)) {
-		joinedAt := g.FindMember(self).ChangedAt
-		for index := range g.Members {
-			member := &g.Members[index]
-			// The sender has listed this member before. A restored sender may lack one who joined after the user,
-			// or after the last message that it has.
-			isKnownToSender := member.Origin.Sender == view.Sender && member.ChangedAt <= min(joinedAt, view.LatestSeenAt)
-			// No reply names a removed member whose ChangedAt is 0, which Delta Chat gives a group's creator.
-			if wasMember && wasQuiet && !isKnownToSender && member.ChangedAt != 0 {
-				continue
-			}
-			// The timestamp stays, so any member who knows better restores the entry.
-			if member.Fingerprint != self && member.ChangedAt < cutoff && view.FindMember(member.Fingerprint) == nil {
-				member.Removed = true
-			}
-		}
-	}
-	if g.HasMember(self) {
-		g.UpdatedAt = max(g.UpdatedAt, sentAt)
-	}
-	if view.LacksKeys {
-		g.GossipedAt = 0
-	}
-	if sender := g.FindMember(view.Sender); sender != nil && view.AllowsGossip && isNew && sender.PinnedCertificate != nil {
-		sender.PinnedCertificate, sender.GossipedVersion = nil, nil
-	}
-}
-
-// IsStale reports whether the device has had no message of the group for so long, before the Unix
-// time now, that it may have missed a removal that messages no longer name.
-func (g *Group) IsStale(now int64) bool {
-	return g.UpdatedAt != 0 && g.UpdatedAt < now-int64(pastMemberLifetime/time.Second)
-}
-
-// mergeMember keeps the later entry. In a tie, the addition wins.
-func (g *Group) mergeMember(incoming Member) {
-	index, found := g.findIndex(incoming.Fingerprint)
-	if !found {
-		if len(g.Members) < maxEntries {
-			g.Members = slices.Insert(g.Members, index, incoming)
-		}
-		return
-	}
-	stored := &g.Members[index]
-	stored.Address = cmp.Or(stored.Address, incoming.Address)
-	if incoming.ChangedAt > stored.ChangedAt || (incoming.ChangedAt == stored.ChangedAt && (!incoming.Removed || stored.Removed)) {
-		if stored.Removed != incoming.Removed {
-			stored.GossipedVersion = nil
-		}
-		stored.Origin.addSource(incoming.Origin, stored.ChangedAt != incoming.ChangedAt || stored.Removed != incoming.Removed)
-		stored.ChangedAt, stored.Removed = incoming.ChangedAt, incoming.Removed
-	}
-	stored.Origin.IgnoredTimestamp = max(stored.Origin.IgnoredTimestamp, incoming.Origin.IgnoredTimestamp)
 }
 
 // PlanGossip returns the keys that the next message carries. versions has the

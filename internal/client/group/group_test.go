@@ -124,7 +124,7 @@ func TestGossipRepeatsUntilADurableMessageCarriesIt(t *testing.T) {
 
 func TestNoTimestampPreventsARemoval(t *testing.T) {
 	target, now := formatFingerprint(2), start.Add(time.Hour)
-	for _, timestamp := range []int64{now.Unix() + maxClockSkew, now.Unix() + maxClockSkew + 1, 1<<48 - 1, 1<<timestampBits - 1} {
+	for _, timestamp := range []int64{now.Unix() + maxClockSkew, now.Unix() + maxClockSkew + 1, maxFreeTimestamp, maxFreeTimestamp + maxTimestampStep, 1<<48 - 1, 1<<timestampBits - 1} {
 		for _, pinningUser := range []int{2, 3} {
 			remover, observer, pinner := newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3)
 			pinner.FindMember(target).ChangedAt, pinner.NamedAt = timestamp, timestamp

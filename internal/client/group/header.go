@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 
 	"example.org/vostok/internal/address"
@@ -29,6 +28,11 @@ const (
 	headerRemoved       = "chat-group-member-removed"
 	fingerprintSuffix   = "-fpr"
 
+	// headerDepartures marks a view for which View.IsCausal holds. Its value is departuresFormat, followed by
+	// the indexes of the fingerprints whose Member.HasLeft is set.
+	headerDepartures = "vostok-departures"
+	departuresFormat = "v1"
+
 	// HeaderLacksKeys asks the members to gossip all keys with their next message.
 	HeaderLacksKeys = "vostok-lacks-keys"
 	// HeaderAllowsGossip says that the sender hides their certificate from no member.
@@ -36,8 +40,6 @@ const (
 )
 
 const (
-	// pastMemberLifetime is how long messages name a removed member, after the removal or Member.ContradictedAt.
-	pastMemberLifetime = 60 * 24 * time.Hour
 	// timestampBits leaves room above any received timestamp for later changes.
 	timestampBits = 62
 	// maxNameLength is in characters, and above what Delta Chat accepts. A shortened
@@ -59,11 +61,17 @@ func (m Member) GetLabel() address.Address {
 func (g *Group) EncodeHeaders(message *pgpmime.Message) {
 	var current, past []address.Address
 	var fingerprints, timestamps []string
+	departures := []string{departuresFormat}
 	for _, removed := range []bool{false, true} {
 		for _, member := range g.Members {
-			isExpired := member.Removed && max(member.ChangedAt, member.ContradictedAt) < message.Date.Add(-pastMemberLifetime).Unix()
-			if member.Removed != removed || isExpired {
+			if member.Removed != removed {
 				continue
+			}
+			if member.HasLeft {
+				departures = append(departures, strconv.Itoa(len(fingerprints)))
+			}
+			if removed && member.ChangedAt < message.Date.Add(-pastMemberLifetime).Unix() {
+				member.Address = "" // Later members need only the fingerprint.
 			}
 			if removed {
 				past = append(past, member.GetLabel())
@@ -80,6 +88,7 @@ func (g *Group) EncodeHeaders(message *pgpmime.Message) {
 	message.Headers[headerNameTimestamp] = strconv.FormatInt(g.NamedAt, 10)
 	message.Headers[headerFingerprints] = strings.Join(fingerprints, " ")
 	message.Headers[headerTimestamps] = strings.Join(timestamps, " ")
+	message.Headers[headerDepartures] = strings.Join(departures, " ")
 	if len(past) > 0 {
 		message.Headers[headerPastMembers] = address.Join(past, ", ")
 	}
@@ -123,6 +132,9 @@ type View struct {
 	// Subject is the member whose addition or removal the message announces, or "".
 	Subject  cert.Fingerprint
 	IsRename bool
+	// IsCausal means that the sender lists every removed member, and dates a change above the entry that it
+	// replaces. Delta Chat does neither.
+	IsCausal bool
 	// IsComplete means that the message lists all members that its sender knows.
 	IsComplete              bool
 	LacksKeys, AllowsGossip bool
@@ -165,12 +177,20 @@ func Decode(message pgpmime.Message, sender cert.Fingerprint) *View {
 	// Delta Chat omits the timestamps after 60 days without a message.
 	view.hasTimestamps = len(timestamps) > 0 && len(timestamps) == len(fingerprints)
 	view.IsComplete = len(message.To) > 0 && len(fingerprints) >= len(message.To)
+	departures := make(map[string]bool)
+	for text := range strings.FieldsSeq(headers[headerDepartures]) {
+		if len(departures) <= maxEntries {
+			departures[text] = true
+		}
+	}
+	view.IsCausal = view.hasTimestamps && departures[departuresFormat]
 	for index, text := range fingerprints[:min(len(fingerprints), maxEntries)] {
 		fingerprint, err := cert.ParseFingerprint(text)
 		if err != nil {
 			continue
 		}
 		member := Member{Fingerprint: fingerprint, Removed: index >= len(message.To)}
+		member.HasLeft = member.Removed && departures[strconv.Itoa(index)]
 		if !member.Removed && !strings.HasSuffix(message.To[index].String(), ".invalid") {
 			member.Address = message.To[index]
 		}
@@ -187,6 +207,9 @@ func Decode(message pgpmime.Message, sender cert.Fingerprint) *View {
 				view.mergeMember(Member{Fingerprint: fingerprint, ChangedAt: view.SentAt, Removed: name == headerRemoved})
 			}
 		}
+	}
+	if own := view.FindMember(sender); own != nil && own.Removed && view.Subject == sender {
+		own.HasLeft = true
 	}
 	return view
 }

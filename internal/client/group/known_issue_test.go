@@ -8,6 +8,7 @@ import (
 	"example.org/vostok/internal/knownissue"
 )
 
+// Whichever notice is first, the second is from a removed member, who must not be able to remove the remover.
 func TestKnownIssueMutualRemovalsFollowTheOrderOfArrival(t *testing.T) {
 	now := start.Add(time.Hour)
 	views := []*View{announceMember(newTestGroup(0, 1, 2), 0, 1, true, now), announceMember(newTestGroup(0, 1, 2), 1, 0, true, now)}

@@ -1,10 +1,9 @@
 package group
 
 import (
+	"slices"
 	"testing"
 	"time"
-
-	"example.org/vostok/internal/knownissue"
 )
 
 // announceMember changes a member in g, and returns the view of the message that says so.
@@ -84,7 +83,7 @@ func TestDeltaChatsChangesFollowAFastClock(t *testing.T) {
 	app.SetMember(formatFingerprint(2), true, now.Add(61*time.Second))
 	app.Rename("second", fastNow)
 	view := transmitAt(app, 0, now, BuildMemberHeaders(formatFingerprint(2), true))
-	view.IsRename, view.LatestSeenAt = true, fastNow.Unix()
+	view.IsCausal, view.IsRename, view.LatestSeenAt = false, true, fastNow.Unix()
 	if receiver.Merge(view, formatFingerprint(1), now, true); receiver.HasMember(formatFingerprint(2)) || receiver.Name != "second" {
 		t.Errorf("group is %+v", receiver)
 	}
@@ -110,7 +109,7 @@ func TestOwnRemovalRevertsEarlierUnsentChanges(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSlowClockLetsAnEarlierRemovalUndoAnAddition(t *testing.T) {
+func TestEarlierRemovalUndoesNoAdditionUnderAnyClock(t *testing.T) {
 	keepsMember := func(clockOffset time.Duration) bool {
 		offline, adder, receiver := newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3)
 		now := start.Add(time.Hour)
@@ -123,8 +122,24 @@ func TestKnownIssueSlowClockLetsAnEarlierRemovalUndoAnAddition(t *testing.T) {
 		}
 		return receiver.HasMember(formatFingerprint(2))
 	}
-	if !keepsMember(0) {
-		t.Fatal("the earlier removal wins with a correct clock")
+	for _, offset := range []time.Duration{0, -time.Minute, -24 * time.Hour, 24 * time.Hour} {
+		if !keepsMember(offset) {
+			t.Errorf("offset %v: the earlier removal has undone the addition", offset)
+		}
 	}
-	knownissue.ExpectFailure(t, keepsMember(-time.Minute), "the earlier removal has undone the addition")
+}
+
+func TestMutualRemovalsConvergeWithTheNextMessages(t *testing.T) {
+	now := start.Add(time.Hour)
+	views := []*View{announceMember(newTestGroup(0, 1, 2, 3), 0, 1, true, now), announceMember(newTestGroup(0, 1, 2, 3), 1, 0, true, now)}
+	first, second := newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3)
+	for index := range views {
+		first.Merge(views[index], formatFingerprint(2), now, true)
+		second.Merge(views[1-index], formatFingerprint(3), now, true)
+	}
+	second.Merge(transmit(first, 2), formatFingerprint(3), now, true)
+	first.Merge(transmit(second, 3), formatFingerprint(2), now, true)
+	if !slices.Equal(first.ListMembers(), second.ListMembers()) {
+		t.Errorf("members are %v and %v, expected the same", first.ListMembers(), second.ListMembers())
+	}
 }

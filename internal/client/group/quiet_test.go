@@ -1,12 +1,15 @@
 package group
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/format/cert"
-	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/format/pgpmime"
 )
+
+// The views that these tests build as literals are those of Delta Chat.
 
 // keepsOmittedMember reports whether Dave, whom Alice added at second 2000, still lists Mallory after
 // sender omits her 61 quiet days later. Only Alice has named Mallory to him, as added at addedAt.
@@ -70,23 +73,42 @@ func TestOmissionOfAMemberAddedAfterTheSendersLastMessageRemovesNobody(t *testin
 }
 
 // Bob removed Mallory before he knew of Dave, so Dave got no notice.
-func TestKnownIssueNewMemberOfAQuietGroupKeepsARemovedMember(t *testing.T) {
-	knownissue.ExpectFailure(t, !keepsOmittedMember("bob", 1000), "the removed member is still listed")
+func TestNewMemberOfAQuietGroupLearnsAnOldRemoval(t *testing.T) {
+	const alice, bob, mallory, dave = 0, 1, 2, 3
+	adder, remover, joiner, later := newTestGroup(alice, bob, mallory), newTestGroup(alice, bob, mallory), &Group{ID: testID}, start.AddDate(0, 0, 61)
+	remover.SetMember(formatFingerprint(mallory), true, start.Add(time.Minute))
+	addition := announceMember(adder, alice, dave, false, start.Add(2*time.Minute))
+	joiner.Merge(addition, formatFingerprint(dave), start.Add(2*time.Minute), true)
+	remover.Merge(addition, formatFingerprint(bob), start.Add(2*time.Minute), true)
+	view := transmitAt(remover, bob, later, map[string]string{})
+	view.LatestSeenAt = addition.SentAt
+	if joiner.Merge(view, formatFingerprint(dave), later, true); joiner.HasMember(formatFingerprint(mallory)) {
+		t.Error("the removed member is still listed")
+	}
 }
 
 // Bob added Erin just before Alice added Dave. Alice's backup precedes Bob's notice.
-func TestKnownIssueRestoredSenderExpelsAConcurrentlyAddedMember(t *testing.T) {
-	state := buildJoinedGroup(Member{Fingerprint: "erin", ChangedAt: 1999})
-	mergeRestoredView(state, 2000)
-	knownissue.ExpectFailure(t, state.HasMember("erin"), "the omitted member is no longer listed")
+func TestRestoredSenderExpelsNoConcurrentlyAddedMember(t *testing.T) {
+	const alice, dave, erin = 0, 2, 3
+	for _, addedAt := range []time.Time{start.Add(time.Second), start.Add(time.Hour)} {
+		sender, joiner, later := newTestGroup(alice, 1), &Group{ID: testID}, start.AddDate(0, 0, 61)
+		sender.SetMember(formatFingerprint(dave), false, start.Add(time.Minute))
+		backup := sender.Clone()
+		sender.SetMember(formatFingerprint(erin), false, addedAt)
+		joiner.Merge(transmitAt(sender, alice, start.Add(time.Minute), map[string]string{}), formatFingerprint(dave), start.Add(time.Minute), true)
+		view := transmitAt(backup, alice, later, map[string]string{})
+		view.LatestSeenAt = start.Add(time.Minute).Unix()
+		if joiner.Merge(view, formatFingerprint(dave), later, true); !joiner.HasMember(formatFingerprint(erin)) {
+			t.Errorf("the member who was added at %v is no longer listed", addedAt)
+		}
+	}
 }
 
-// Erin's timestamp exceeds maxClockSkew, so Dave stores her with ChangedAt 0.
-func TestKnownIssueRestoredSenderExpelsAMemberAddedByAFastClock(t *testing.T) {
-	state := buildJoinedGroup(Member{Fingerprint: "erin", ChangedAt: 2000 + 15*60})
-	if !state.HasMember("erin") {
-		t.Fatal("the added member is not listed")
+func TestOldRemovalIsListedWithoutAnAddress(t *testing.T) {
+	g, message := newTestGroup(0, 1), pgpmime.Message{Date: start.AddDate(0, 0, 61), Headers: map[string]string{}}
+	g.FindMember(formatFingerprint(1)).Address = "bob@relay.test"
+	g.SetMember(formatFingerprint(1), true, start)
+	if g.EncodeHeaders(&message); !strings.HasSuffix(message.Headers[headerPastMembers], ".invalid") {
+		t.Errorf("past members are %q, expected one without an address", message.Headers[headerPastMembers])
 	}
-	mergeRestoredView(state, 2000)
-	knownissue.ExpectFailure(t, state.HasMember("erin"), "the omitted member is no longer listed")
 }

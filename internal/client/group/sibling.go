@@ -12,7 +12,7 @@ func (g *Group) MergeSibling(other *Group) {
 	for _, member := range other.Members {
 		member.GossipedVersion = nil
 		if stored := g.FindMember(member.Fingerprint); stored != nil && stored.ChangedAt == member.ChangedAt {
-			stored.Removed = stored.Removed || member.Removed
+			stored.Removed, stored.HasLeft = stored.Removed || member.Removed, stored.HasLeft || member.HasLeft && !stored.Removed
 		} else {
 			g.mergeMember(member)
 		}
