@@ -39,7 +39,7 @@ type vostokReplica struct {
 }
 
 func (c clocks) getBest() time.Time {
-	if c.relay.IsZero() || variant == "uncorrected" {
+	if c.relay.IsZero() {
 		return c.device
 	}
 	return c.relay
@@ -103,7 +103,7 @@ func newModel(faults scenario, seed uint64) *model {
 	var members []cert.Fingerprint
 	for index, rank := range m.random.Perm(userCount) {
 		user, self := &m.users[index], formatFingerprint(index)
-		if user.replica = newVostokReplica(self, faults); rank < faults.deltaChatCount {
+		if user.replica = (vostokReplica{self, &Group{ID: testID}}); rank < faults.deltaChatCount {
 			user.replica = &deltaChatReplica{self: self}
 		}
 		if offsets := []time.Duration{-2 * time.Hour, -3 * time.Minute, 3 * time.Minute, 2 * time.Hour}; faults.hasWrongClocks && m.random.IntN(3) == 0 {
@@ -237,16 +237,24 @@ func runModel(faults scenario, runCount int) (total outcome) {
 	return total
 }
 
-func TestModelTable(t *testing.T) {
-	for _, count := range []int{0, 2} {
-		for _, isSequential := range []bool{true, false} {
-			for _, faults := range [][2]bool{{false, false}, {true, false}, {false, true}, {true, true}} {
-				s := scenario{count, faults[0], faults[1], isSequential}
-				t.Run(fmt.Sprint(s), func(t *testing.T) {
-					t.Parallel()
-					t.Logf("%v %+v", s, runModel(s, 1000))
-				})
+func TestGroupsConvergeUnderReorderingWrongClocksAndQuietDays(t *testing.T) {
+	const runCount = 200
+	for faults, limit := range map[scenario]outcome{
+		{isSequential: true, hasWrongClocks: true}:                     {},
+		{isSequential: true, hasWrongClocks: true, hasQuietDays: true}: {misaddressed: 10},
+		{hasQuietDays: true}:                    {misaddressed: 10},
+		{deltaChatCount: 2, isSequential: true}: {},
+		{deltaChatCount: 2, hasQuietDays: true}: {misaddressed: 20},
+		// The clocks of offline devices order their concurrent changes.
+		{hasWrongClocks: true, hasQuietDays: true}: {misaddressed: 15, reverted: 5},
+		// Delta Chat ignores some changes under a wrong clock. The merge of 8252bf8 has about 59, 9 and 34.
+		{deltaChatCount: 2, hasWrongClocks: true, hasQuietDays: true}: {misaddressed: 30, divergent: 5, reverted: 25},
+	} {
+		t.Run(fmt.Sprintf("%+v", faults), func(t *testing.T) {
+			t.Parallel()
+			if actual := runModel(faults, runCount); actual.misaddressed > limit.misaddressed || actual.divergent > limit.divergent || actual.reverted > limit.reverted {
+				t.Errorf("%d runs have the outcome %+v, expected at most %+v", runCount, actual, limit)
 			}
-		}
+		})
 	}
 }
