@@ -96,7 +96,7 @@ func (f *nativeFixture) serveBatch(ctx context.Context, kind peer.Kind, body []b
 // buildReceiver returns a new Receiver, which knows only what the store has.
 func (f *nativeFixture) buildReceiver() *Receiver {
 	return NewReceiver(ReceiverOptions{
-		Domain: mailboxtest.Domain, Store: f.Store, Mailboxes: deferringMailboxes{f}, Bounces: f, Slots: queue.NewSlots(f.Clock, mailboxtest.Domain, 0), Logger: slog.New(slog.DiscardHandler),
+		Domain: mailboxtest.Domain, Store: f.Store, Mailboxes: deferringMailboxes{f}, FindDeliveries: f.Mailboxes.FindDeliveries, Bounces: f, Slots: queue.NewSlots(f.Clock, mailboxtest.Domain, 0), Logger: slog.New(slog.DiscardHandler),
 		LookupTXT: func(context.Context, string) ([]string, error) {
 			_, value := f.transport.options.Signer.GetRecord()
 			return []string{value}, nil

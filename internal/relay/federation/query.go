@@ -71,9 +71,7 @@ func countIDs(queries []api.DeliveryQuery) (idCount int) {
 }
 
 func (r *Receiver) handleQuery(ctx context.Context, request peer.Request) ([]byte, error) {
-	if r.options.FindDeliveries == nil {
-		return nil, errQueriesBusy
-	} else if request.Length > maxQueryBytes {
+	if request.Length > maxQueryBytes {
 		return nil, &requestError{peer.StatusTooLarge, fmt.Sprintf("a query has at most %d bytes", maxQueryBytes)}
 	}
 	body, err := request.ReadBody()

@@ -67,7 +67,7 @@ func TestConfirmedSubmissionHasAPositionForAMinuteAndNoRow(t *testing.T) {
 }
 
 func TestPositionIsNeverThatOfALaterEpochOrOfARecoveredMark(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.submit("first", alice)
 		time.Sleep(time.Second)
 		f.useRemote(one, func(r *remote) { r.losesReplies = true })

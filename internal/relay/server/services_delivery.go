@@ -35,7 +35,7 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	set.receiver = federation.NewReceiver(federation.ReceiverOptions{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Logger: logger, LookupTXT: s.options.Network.LookupTXT,
 		MaxMessageBytes: s.config.Limits.MessageBytes, Slots: set.slots, Memory: set.memory, Clock: set.expiryClock,
-		Incarnation: incarnation, History: set.history, NoteRequest: set.queue.NoteRequest, Bounces: set.queue,
+		Incarnation: incarnation, History: set.history, NoteRequest: set.queue.NoteRequest, Bounces: set.queue, FindDeliveries: set.mailboxes.FindDeliveries,
 		IsBlocked: set.queue.IsBlocked, HasForwardedAll: func(ctx context.Context) bool { return hasForwardedAll(ctx, s.store, set) },
 		IsClosing: func() bool { return set.drains.IsClosing() },
 		GetClaim:  func(ctx context.Context) *api.ForwardClaim { return set.drains.GetClaim(ctx) },

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/deliveries"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/imapd"
@@ -80,6 +81,12 @@ func addMailProtocols(config *tls.Config) *tls.Config {
 
 func (s *Server) buildAPIHandler(set *services) *httpd.Handler {
 	set.routes = append(set.routes, httpd.ProgressAPI{Store: s.store, Queue: set.queue, Mailboxes: set.mailboxes, Clock: s.options.Clock, History: set.history}.ListRoutes()...)
+	set.routes = append(set.routes, httpd.DeliveriesAPI{
+		Deliveries: deliveries.New(deliveries.Options{
+			Domain: s.config.Domain, Store: s.store, Queue: set.queue, FindStored: set.mailboxes.FindDeliveries, QueryRelay: set.transport.QueryDeliveries,
+		}),
+		Store: s.store, Mailboxes: set.mailboxes, Gate: set.gate, Clock: s.options.Clock,
+	}.ListRoutes()...)
 	return httpd.New(httpd.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Routes: set.routes,
 		Memory: set.memory, Clock: s.options.Clock, Logger: s.options.Logger,

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
 )
@@ -159,4 +160,23 @@ func FuzzSession(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestRecipientTakesOnlyAWellFormedDeliveryID(t *testing.T) {
+	script := "MAIL FROM:<" + alice.String() + ">\r\n"
+	for _, parameter := range []string{"XID=0123456789abcdef", "xid=0123456789ABCDEF", "XID=0123", "XID=0123456789abcdeg", "XID", "NOTIFY=NEVER"} {
+		script += "RCPT TO:<" + alice.String() + "> " + parameter + "\r\n"
+	}
+	if codes, expected := newFixture(t).runSubmissionScript(t, script), []int{250, 250, 250, 501, 501, 555, 555}; !slices.Equal(codes, expected) {
+		t.Errorf("replies are %v, expected %v", codes, expected)
+	}
+}
+
+func TestIDsStayWithTheirRecipients(t *testing.T) {
+	var message envelope.Envelope
+	setRecipients(&message, []recipient{{"c@x", api.DeliveryID{3}}, {"a@x", api.DeliveryID{}}, {`"bad"`, api.DeliveryID{9}}, {"b@x", api.DeliveryID{}}, {"a@x", api.DeliveryID{1}}})
+	message, refusals := splitMalformed(message)
+	if !slices.Equal(message.Recipients, []address.Address{"a@x", "b@x", "c@x"}) || !slices.Equal(message.DeliveryIDs, []api.DeliveryID{{1}, {}, {3}}) || len(refusals) != 1 {
+		t.Errorf("the recipients are %v with the IDs %v and %d refusals", message.Recipients, message.DeliveryIDs, len(refusals))
+	}
 }
