@@ -204,7 +204,7 @@ func TestDeadRecordRelayIsReplacedWithoutAnAnnouncement(t *testing.T) {
 	if len(after.RecordRelays) != 3 || slices.Contains(after.RecordRelays, dead) || after.Version <= before.Version {
 		t.Errorf("record relays are %v at version %d, expected three without %s and a version above %d", after.RecordRelays, after.Version, dead, before.Version)
 	}
-	isAnnounced := slices.ContainsFunc(user.takeRequests(), func(request string) bool { return strings.HasSuffix(request, "announcements") })
+	isAnnounced := slices.ContainsFunc(user.takeRequests(), func(request string) bool { return strings.HasSuffix(request, "uploads") })
 	if isAnnounced || after.State != client.ChangeStateUnchanged {
 		t.Errorf("the replacement was announced, and the state is %s", after.State)
 	}

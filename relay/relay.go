@@ -68,8 +68,7 @@ type OutboundConfig = server.OutboundConfig
 // IPv4 address or an IPv6 /64 network.
 type LimitsConfig = server.LimitsConfig
 
-// OutboxConfig holds the timers of the announcement outbox. Clients choose the
-// hold time of each announcement.
+// OutboxConfig has no effect. The configuration files of earlier releases contain it.
 type OutboxConfig = server.OutboxConfig
 
 // FederationConfig trades the latency of updates for CPU time.

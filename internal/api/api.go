@@ -18,15 +18,14 @@ import (
 	"example.org/vostok/internal/address"
 )
 
-// Paths of the resources. PathAnnouncements and PathDevices are followed by an
-// [ID]. Every path except PathInfo requires HTTP Basic authentication.
+// Paths of the resources. PathDevices is followed by an [ID].
+// Every path except PathInfo requires HTTP Basic authentication.
 const (
-	PathPrefix        = "/vostok/v1"
-	PathInfo          = PathPrefix + "/info"
-	PathAccount       = PathPrefix + "/account"
-	PathAnnouncements = PathPrefix + "/announcements/"
-	PathDevices       = PathPrefix + "/devices/"
-	PathDrain         = PathPrefix + "/drain"
+	PathPrefix  = "/vostok/v1"
+	PathInfo    = PathPrefix + "/info"
+	PathAccount = PathPrefix + "/account"
+	PathDevices = PathPrefix + "/devices/"
+	PathDrain   = PathPrefix + "/drain"
 )
 
 const (
@@ -39,7 +38,7 @@ const (
 	maxIDLength = 64
 )
 
-// ID identifies an announcement or a device within one account. It has 8 to 64
+// ID identifies a device within one account. It has 8 to 64
 // characters from a-z, 0-9 and "-".
 type ID string
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -83,36 +82,6 @@ func (c *Client) DeleteDrain(ctx context.Context, login Credentials, version uin
 	return c.send(ctx, newRequest(login, http.MethodDelete, path, nil), nil)
 }
 
-// PutAnnouncement uploads an announcement. If id exists, it returns
-// CodeConflict together with the current status.
-func (c *Client) PutAnnouncement(ctx context.Context, login Credentials, id ID, announcement Announcement) (AnnouncementStatus, error) {
-	return c.sendForStatus(ctx, newRequest(login, http.MethodPut, PathAnnouncements+string(id), announcement))
-}
-
-// AmendAnnouncement changes a held announcement. If a precondition fails, it
-// returns CodeConflict together with the current status.
-func (c *Client) AmendAnnouncement(ctx context.Context, login Credentials, id ID, amendment Amendment) (AnnouncementStatus, error) {
-	return c.sendForStatus(ctx, newRequest(login, http.MethodPatch, PathAnnouncements+string(id), amendment))
-}
-
-// CancelAnnouncement cancels an announcement that is held with a version of at
-// most maxVersion. It leaves a tombstone even for an unknown id, so that a
-// delayed upload is refused. In any other case nothing changes and there is no
-// error: the returned status tells the outcome.
-func (c *Client) CancelAnnouncement(ctx context.Context, login Credentials, id ID, maxVersion uint32) (AnnouncementStatus, error) {
-	path := fmt.Sprintf("%s%s?%s=%d", PathAnnouncements, id, QueryMaxVersion, maxVersion)
-	return c.sendForStatus(ctx, newRequest(login, http.MethodDelete, path, nil))
-}
-
-// GetAnnouncement returns the status, or CodeNotFound for an unknown id.
-func (c *Client) GetAnnouncement(ctx context.Context, login Credentials, id ID, detail Detail) (AnnouncementStatus, error) {
-	path := PathAnnouncements + string(id)
-	if detail != DetailNone {
-		path += "?" + QueryDetail + "=" + string(detail)
-	}
-	return c.sendForStatus(ctx, newRequest(login, http.MethodGet, path, nil))
-}
-
 type request struct {
 	domain, method, path string
 	// login is the zero value for a request without authentication.
@@ -122,15 +91,6 @@ type request struct {
 
 func newRequest(login Credentials, method, path string, body any) request {
 	return request{domain: login.Address.Domain(), method: method, path: path, login: login, body: body}
-}
-
-func (c *Client) sendForStatus(ctx context.Context, call request) (AnnouncementStatus, error) {
-	var status AnnouncementStatus
-	err := c.send(ctx, call, &status)
-	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Announcement != nil {
-		return *refusal.Announcement, err
-	}
-	return status, err
 }
 
 // send decodes the response into result, unless result is nil.
@@ -145,7 +105,7 @@ func (c *Client) roundTrip(ctx context.Context, call request, result any) error 
 	var body io.Reader
 	var mediaType string
 	if call.body != nil {
-		encoded, encodedType, err := encodeBody(call.body)
+		encoded, encodedType, err := EncodeBody(call.body)
 		if err != nil {
 			return fmt.Errorf("encode request: %w", err)
 		}

@@ -62,8 +62,6 @@ type Error struct {
 	// RetryAfter, unless 0, is when to repeat a request that got CodeRateLimited. The
 	// relay is working, so the refusal is no reason to give it up.
 	RetryAfter Duration `json:"retry_after,omitempty"`
-	// Announcement is the current status, in a CodeConflict about an announcement.
-	Announcement *AnnouncementStatus `json:"announcement,omitempty"`
 }
 
 // Errorf returns an Error with a formatted message.

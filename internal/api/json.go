@@ -13,7 +13,7 @@ const MaxBodyValues = 1 << 18
 // CountBodyValues returns an upper bound of the JSON values in a body. One of two bytes
 // can decode to a struct of a hundred, so the length of a body does not bound its memory.
 func CountBodyValues(data []byte) int {
-	document, _, _ := bytes.Cut(data, []byte{chunksSeparator})
+	document, _, _ := bytes.Cut(data, []byte{groupsSeparator})
 	return 1 + bytes.Count(document, []byte(",")) + bytes.Count(document, []byte("[")) + bytes.Count(document, []byte("{"))
 }
 

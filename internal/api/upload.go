@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/record"
@@ -28,6 +29,8 @@ const (
 	MaxUploadRecipients = 50_000
 	// MaxUploadGroups limits the groups that still have recipients.
 	MaxUploadGroups = 1024
+	// MaxHold limits Upload.Hold.
+	MaxHold = 24 * time.Hour
 	// A lease is on at most LeaseRelayCount record relays, of which LeaseQuorum must accept it.
 	LeaseRelayCount = 3
 	LeaseQuorum     = LeaseRelayCount/2 + 1
@@ -155,6 +158,14 @@ type UploadStatus struct {
 	Groups [][]byte `json:"groups,omitempty"`
 }
 
+// UndeliveredRecipient is an address whose latest attempt failed.
+type UndeliveredRecipient struct {
+	Address address.Address `json:"address"`
+	// Refused is true if the destination has refused the update permanently.
+	Refused bool   `json:"refused,omitempty"`
+	Reason  string `json:"reason,omitempty"`
+}
+
 // Loss says that the relay of Domain has lost mail that it had confirmed.
 type Loss struct {
 	Domain string `json:"domain"`
@@ -203,7 +214,10 @@ func (u Upload) Validate() error {
 			}
 		}
 	}
-	return validateHold("hold", u.Hold)
+	if time.Duration(u.Hold) > MaxHold {
+		return fmt.Errorf("hold is %v, the limit is %v", time.Duration(u.Hold), MaxHold)
+	}
+	return nil
 }
 
 // AppendGroup appends the binary form of group, which relays also store.

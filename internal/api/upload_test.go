@@ -20,7 +20,7 @@ func newTestUpload() Upload {
 
 func TestUploadRoundTripsAndTruncationIsRefused(t *testing.T) {
 	expected := newTestUpload()
-	encoded, _, err := encodeBody(expected)
+	encoded, _, err := EncodeBody(expected)
 	var decoded Upload
 	if err != nil || DecodeBody(encoded, &decoded) != nil || decoded.Validate() != nil || !reflect.DeepEqual(decoded, expected) {
 		t.Fatalf("the upload decodes to %+v (%v), expected %+v", decoded, err, expected)

@@ -34,11 +34,9 @@ const (
 	mailboxCount     = 4000
 	ownerCount       = 2000
 	uploaderCount    = 16
-	// announcementSize is the number of recipients of each announcement.
-	announcementSize = 2 * keyupdate.ChunkSize
-	// maxKeyPacketsPerMailbox is the number that a mailbox accepts of one update.
-	maxKeyPacketsPerMailbox = 16
-	chatInterval            = 20 * time.Millisecond
+	// uploadSize is the number of recipients of each upload.
+	uploadSize   = 2 * keyupdate.ChunkSize
+	chatInterval = 20 * time.Millisecond
 )
 
 var executable string
@@ -116,8 +114,8 @@ func BenchmarkBacklog(b *testing.B) {
 	}
 
 	before, start := measureUsage(), time.Now()
-	deliveryCount := b.N / announcementSize * announcementSize
-	uploadAnnouncements(b, relays, deliveryCount/announcementSize, func() address.Address {
+	deliveryCount := b.N / uploadSize * uploadSize
+	sendUploads(b, relays, deliveryCount/uploadSize, func() address.Address {
 		return buildMailboxLogin(drawSkewedIndex(mailboxCount)).Address
 	})
 	b.ReportMetric(float64(deliveryCount)/time.Since(start).Seconds(), "queued/s")
@@ -208,35 +206,28 @@ func reportChatLatency(b *testing.B, relays *network.Network, phase string, isDo
 	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, phase+"-chat-p99-ms")
 }
 
-// uploadBuilder builds announcements without a hold, whose packets have real
+// uploadBuilder builds uploads without a hold, whose packets have real
 // framing and random ciphertext.
 type uploadBuilder struct {
-	template api.Announcement
+	template api.Group
 }
 
 func newUploadBuilder(t testing.TB) uploadBuilder {
-	announcer := relaytest.NewAnnouncer(t, buildLogin(0, 0).Address)
-	return uploadBuilder{announcer.BuildUpload(certtest.InitialVersion+1, 0, buildMailboxLogin(0).Address)}
+	return uploadBuilder{relaytest.NewAnnouncer(t, buildLogin(0, 0).Address).BuildGroup(certtest.InitialVersion+1, buildMailboxLogin(0).Address)}
 }
 
 // buildUpload discards each result of drawRecipient that the mailbox would refuse
-// because it already has maxKeyPacketsPerMailbox in the upload.
-func (u uploadBuilder) buildUpload(drawRecipient func() address.Address) api.Announcement {
-	chunk := api.Chunk{SEIPDVersion: 2}
-	drawCounts := make(map[address.Address]int, announcementSize)
-	for len(chunk.Recipients) < announcementSize {
+// because it already has api.MaxKeyPacketsPerAddress in the upload.
+func (u uploadBuilder) buildUpload(version int, drawRecipient func() address.Address) api.Upload {
+	group := api.Group{SEIPDVersion: u.template.SEIPDVersion, Payload: randomizeTail(u.template.Payload)}
+	drawCounts := make(map[address.Address]int, uploadSize)
+	for len(group.Recipients) < uploadSize {
 		recipient := drawRecipient()
-		if drawCounts[recipient]++; drawCounts[recipient] > maxKeyPacketsPerMailbox {
-			continue
+		if drawCounts[recipient]++; drawCounts[recipient] <= api.MaxKeyPacketsPerAddress {
+			group.Recipients = append(group.Recipients, api.TaggedRecipient{Address: recipient, KeyPacket: randomizeTail(u.template.Recipients[0].KeyPacket)})
 		}
-		chunk.Recipients = append(chunk.Recipients, api.Recipient{
-			Address:   recipient,
-			KeyPacket: randomizeTail(u.template.Content.Receipt.KeyPacket),
-		})
 	}
-	upload := api.Announcement{Content: u.template.Content, Recipients: api.Recipients{Chunks: []api.Chunk{chunk}}}
-	upload.Content.Receipt, upload.Content.Payloads.V2 = nil, randomizeTail(u.template.Content.Payloads.V2)
-	return upload
+	return relaytest.NewUpload(uint32(version), 0, group)
 }
 
 func randomizeTail(packet []byte) []byte {
@@ -245,16 +236,14 @@ func randomizeTail(packet []byte) []byte {
 	return packet
 }
 
-func formatAnnouncementID(number int) api.ID { return api.ID(fmt.Sprintf("announcement-%d", number)) }
-
 // drawSkewedIndex returns an index below count. 1% of the indexes get 10% of the draws.
 func drawSkewedIndex(count int) int {
 	position := mathrand.Float64()
 	return int(position * position * float64(count))
 }
 
-// uploadAnnouncements uploads count announcements to the first relay.
-func uploadAnnouncements(b *testing.B, relays *network.Network, count int, drawRecipient func() address.Address) {
+// sendUploads sends count uploads to the first relay.
+func sendUploads(b *testing.B, relays *network.Network, count int, drawRecipient func() address.Address) {
 	builder := newUploadBuilder(b)
 	var startedCount atomic.Int64
 	var uploaders errgroup.Group
@@ -262,8 +251,8 @@ func uploadAnnouncements(b *testing.B, relays *network.Network, count int, drawR
 		uploaders.Go(func() error {
 			client := api.NewClient(relays.NewHTTPTransport())
 			for number := int(startedCount.Add(1)); number <= count; number = int(startedCount.Add(1)) {
-				upload := builder.buildUpload(drawRecipient)
-				if _, err := client.PutAnnouncement(b.Context(), buildLogin(0, number%ownerCount), formatAnnouncementID(number), upload); err != nil {
+				upload := builder.buildUpload(number, drawRecipient)
+				if _, err := client.PutUpload(b.Context(), buildLogin(0, number%ownerCount), upload); err != nil {
 					return err
 				}
 			}

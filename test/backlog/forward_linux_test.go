@@ -43,7 +43,7 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 		_, err := processes.AddLinkFault(localnet.LinkFault{Name: node.Name(), PropagationDelay: roundTripTime / 2})
 		requireNoError(b, err)
 	}
-	uploadAnnouncements(b, relays, b.N/announcementSize, func() address.Address {
+	sendUploads(b, relays, b.N/uploadSize, func() address.Address {
 		return buildLogin(0, drawSkewedIndex(ownerCount)).Address
 	})
 	requireNoError(b, processes.WaitUntilSettled(b.Context()))

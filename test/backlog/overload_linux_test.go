@@ -34,23 +34,23 @@ const (
 
 // topology lists relays by index. Chat goes from relay 0 to relay 1.
 type topology struct {
-	outboxes, destinations []int
+	holders, destinations []int
 	// bottleneck is confined to one core.
 	bottleneck int
 }
 
 // BenchmarkOverload measures the capacity of a relay with one core, and then
 // offers a fresh one overloadFactor times that rate, in an open loop. One
-// iteration is one mover, who uploads announcementSize recipients on a new
+// iteration is one mover, who uploads uploadSize recipients on a new
 // connection and retries after any error. Throughput runs from the first arrival
 // until the queues are empty. PROFILE_DIR receives CPU profiles of the overload.
 func BenchmarkOverload(b *testing.B) {
 	others := []int{2, 3, 4, 5, 6, 7, 8, 9, 10}
-	b.Run("outbox", func(b *testing.B) {
-		measureOverload(b, topology{outboxes: []int{0}, destinations: append([]int{1}, others...), bottleneck: 0})
+	b.Run("holder", func(b *testing.B) {
+		measureOverload(b, topology{holders: []int{0}, destinations: append([]int{1}, others...), bottleneck: 0})
 	})
 	b.Run("destination", func(b *testing.B) {
-		measureOverload(b, topology{outboxes: append([]int{0}, others...), destinations: []int{1}, bottleneck: 1})
+		measureOverload(b, topology{holders: append([]int{0}, others...), destinations: []int{1}, bottleneck: 1})
 	})
 }
 
@@ -99,7 +99,7 @@ func startLoadRun(b *testing.B, layout topology) *loadRun {
 		r.mailboxes = append(r.mailboxes, buildLogin(layout.destinations[index%len(layout.destinations)], index))
 		r.expectedCounts[r.mailboxes[index].Address] = new(atomic.Int64)
 	}
-	r.processes = createRelays(b, len(layout.outboxes)+len(layout.destinations))
+	r.processes = createRelays(b, len(layout.holders)+len(layout.destinations))
 	r.processes.ListNodes(buildLogin(layout.bottleneck, 0).Address.Domain())[0].AddEnvironment("GOMAXPROCS=1")
 	r.relays = startRelays(b, r.processes)
 	file, err := network.ReadFile(r.processes.NetworkFile())
@@ -123,7 +123,7 @@ func (r *loadRun) measureThroughput(phase string, offer func() error) float64 {
 	})
 	reportChatLatency(b, r.relays, phase, func() bool { return elapsed.Load() > 0 })
 	requireNoError(b, movers.Wait())
-	throughput := float64(b.N*announcementSize) / time.Duration(elapsed.Load()).Seconds()
+	throughput := float64(b.N*uploadSize) / time.Duration(elapsed.Load()).Seconds()
 	b.ReportMetric(throughput, phase+"-deliveries/s")
 
 	requireNoError(b, r.processes.WaitUntilSettled(b.Context()))
@@ -156,7 +156,7 @@ func (r *loadRun) offerWithinCapacity() error {
 	var err error
 	for number := 0; number < r.b.N && err == nil; number++ {
 		movers.Go(func() error { return r.runMover(number) })
-		if number%(capacityQueueLimit/announcementSize/4) == 0 {
+		if number%(capacityQueueLimit/uploadSize/4) == 0 {
 			err = r.waitForQueues(capacityQueueLimit)
 		}
 	}
@@ -169,27 +169,27 @@ func (r *loadRun) offerAtRate(rate float64) (achievedRate float64, err error) {
 	var movers errgroup.Group
 	start := time.Now()
 	for number := range r.b.N {
-		time.Sleep(time.Until(start.Add(time.Duration(float64(number*announcementSize) / rate * float64(time.Second)))))
+		time.Sleep(time.Until(start.Add(time.Duration(float64(number*uploadSize) / rate * float64(time.Second)))))
 		movers.Go(func() error { return r.runMover(number) })
 	}
-	achievedRate = float64(r.b.N*announcementSize) / time.Since(start).Seconds()
+	achievedRate = float64(r.b.N*uploadSize) / time.Since(start).Seconds()
 	return achievedRate, movers.Wait()
 }
 
 func (r *loadRun) runMover(number int) (err error) {
-	upload := r.builder.buildUpload(func() address.Address {
+	upload := r.builder.buildUpload(number+1, func() address.Address {
 		return r.mailboxes[drawSkewedIndex(len(r.mailboxes))].Address
 	})
-	for _, recipient := range upload.Recipients.Chunks[0].Recipients {
+	for _, recipient := range upload.Groups[0].Recipients {
 		r.expectedCounts[recipient.Address].Add(1)
 	}
-	outboxCount := len(r.layout.outboxes)
-	owner := buildLogin(r.layout.outboxes[number%outboxCount], number/outboxCount%ownerCount)
+	holderCount := len(r.layout.holders)
+	owner := buildLogin(r.layout.holders[number%holderCount], number/holderCount%ownerCount)
 	transport := r.relays.NewHTTPTransport()
 	defer transport.CloseIdleConnections()
 	for range maxUploadAttempts {
 		ctx, cancel := context.WithTimeout(r.b.Context(), uploadTimeout)
-		_, err = api.NewClient(transport).PutAnnouncement(ctx, owner, formatAnnouncementID(number), upload)
+		_, err = api.NewClient(transport).PutUpload(ctx, owner, upload)
 		cancel()
 		if err == nil {
 			return nil

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
@@ -12,21 +13,21 @@ import (
 
 // The benchmarks expect one stored update for each recipient of an upload.
 func TestMailboxesStoreEveryRecipientOfASkewedUpload(t *testing.T) {
-	const drawsPerOwner = maxKeyPacketsPerMailbox + 4
-	owners := make([]address.Address, announcementSize/maxKeyPacketsPerMailbox+1)
+	const drawsPerOwner = api.MaxKeyPacketsPerAddress + 4
+	owners := make([]address.Address, uploadSize/api.MaxKeyPacketsPerAddress+1)
 	for index := range owners {
 		owners[index] = address.Address(fmt.Sprintf("user%d@%s", index, mailboxtest.Domain))
 	}
 	drawCount := 0
-	upload := newUploadBuilder(t).buildUpload(func() address.Address {
+	upload := newUploadBuilder(t).buildUpload(1, func() address.Address {
 		drawCount++
 		return owners[(drawCount-1)/drawsPerOwner]
 	})
 
 	message := envelope.Envelope{
-		From: address.UpdateSender("other.test"), SourceDomain: "other.test", Class: envelope.Update, Data: upload.Content.Payloads.V2,
+		From: address.UpdateSender("other.test"), SourceDomain: "other.test", Class: envelope.Update, Data: upload.Groups[0].Payload,
 	}
-	for _, recipient := range upload.Recipients.Chunks[0].Recipients {
+	for _, recipient := range upload.Groups[0].Recipients {
 		message.Recipients, message.KeyPackets = append(message.Recipients, recipient.Address), append(message.KeyPackets, recipient.KeyPacket)
 	}
 	fixture := mailboxtest.New(t, mailbox.Limits{}, owners...)
@@ -35,7 +36,7 @@ func TestMailboxesStoreEveryRecipientOfASkewedUpload(t *testing.T) {
 	for _, owner := range owners {
 		storedCount += fixture.GetStatus(owner).MessageCount
 	}
-	if storedCount != announcementSize {
-		t.Fatalf("mailboxes hold %d updates, expected %d", storedCount, announcementSize)
+	if storedCount != uploadSize {
+		t.Fatalf("mailboxes hold %d updates, expected %d", storedCount, uploadSize)
 	}
 }

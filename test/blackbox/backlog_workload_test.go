@@ -16,18 +16,18 @@ import (
 
 const (
 	// One backlog has 4,096 slices, which is four full batches.
-	backlogMailboxCount, backlogAnnouncementCount = 64, 64
-	// backlogWaveCount is the number of groups in which the announcements are uploaded.
+	backlogMailboxCount, backlogUploadCount = 64, 64
+	// backlogWaveCount is the number of groups in which the uploads are sent.
 	backlogWaveCount = 2
 )
 
-// backlogRoute names three relays with faults. The updates of announcer reach the
+// backlogRoute names three relays with faults. The updates from holderDomain reach the
 // mailboxes on oldDomain, which then drain to newDomain.
-type backlogRoute struct{ announcer, oldDomain, newDomain string }
+type backlogRoute struct{ holderDomain, oldDomain, newDomain string }
 
 func listBacklogRoutes() (routes []backlogRoute) {
 	for index, domain := range faultyDomains {
-		routes = append(routes, backlogRoute{"backlog@" + domain, faultyDomains[(index+1)%len(faultyDomains)], faultyDomains[(index+2)%len(faultyDomains)]})
+		routes = append(routes, backlogRoute{domain, faultyDomains[(index+1)%len(faultyDomains)], faultyDomains[(index+2)%len(faultyDomains)]})
 	}
 	return routes
 }
@@ -52,20 +52,19 @@ func listBacklogMailboxes() (addresses []string) {
 	return addresses
 }
 
-// uploadBacklog uploads the announcements of route in waves, the last before duration ends.
+// uploadBacklog sends the uploads of route in waves, the last before duration ends.
 func (n *localNetwork) uploadBacklog(random *rand.Rand, route backlogRoute, duration time.Duration) error {
-	api, recipients := n.newAPIClient(route.announcer), route.listOldAddresses()
+	recipients := route.listOldAddresses()
 	var labels []string
-	for index := range backlogAnnouncementCount {
+	for index := range backlogUploadCount {
 		labels = append(labels, fmt.Sprintf("backlog%d.%s", index, route.oldDomain))
 	}
 	var failures failureList
-	for wave := range slices.Chunk(labels, backlogAnnouncementCount/backlogWaveCount) {
+	for wave := range slices.Chunk(labels, backlogUploadCount/backlogWaveCount) {
 		time.Sleep(pickDuration(random, duration/backlogWaveCount))
 		forEachParallel(wave, func(label string) {
-			id, _, _ := strings.Cut(label, ".")
-			body := buildAnnouncement(label, append(slices.Clone(recipients), route.getConsumer()), 0)
-			failures.add(api.callUntilAnswered(http.MethodPut, "/announcements/announcement-"+id, body, nil))
+			name, _, _ := strings.Cut(label, ".")
+			failures.add(n.releaseUpdate(name, route.holderDomain, label, append(slices.Clone(recipients), route.getConsumer())))
 			n.history.update(func(h *history) {
 				h.Mail = append(h.Mail, acceptedMail{Label: label, Recipients: recipients, IsUpdate: true})
 			})

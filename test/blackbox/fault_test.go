@@ -19,7 +19,7 @@ var (
 	relayCrashPoints = []string{
 		"relay.inbound.after-commit", "relay.outbox.after-release", "relay.outbox.before-release", "relay.outbox.after-upload",
 		"relay.outbox.after-amend", "relay.queue.after-send", "relay.queue.after-record", "relay.submission.after-commit",
-		"relay.records.after-write", "relay.store.after-sync", "relay.outbox.after-cancel", "relay.drain.after-start",
+		"relay.records.after-write", "relay.store.after-sync", "relay.outbox.before-report", "relay.drain.after-start",
 	}
 	replicaCrashPoints = []string{"replica.after-commit", "replica.after-log-sync"}
 	diskReplacements   = []string{"empty", "backup", "image"}

@@ -23,7 +23,7 @@ type history struct {
 	// ServedClaims has what contacts had after `status` had reported the state "served".
 	ServedClaims []servedClaim
 
-	// Mail has every accepted message, and every announcement that was not cancelled.
+	// Mail has every accepted message, and every upload that was not cancelled.
 	Mail             []acceptedMail
 	Forwards         map[string]string
 	MailboxReads     []mailboxRead
@@ -92,6 +92,8 @@ type acceptedMail struct {
 	Label      string
 	Recipients []string
 	IsUpdate   bool
+	// IsOptional marks an update that was superseded or cancelled after its release may have begun.
+	IsOptional bool
 	// Domain accepted the message at AcceptedAt. Both are zero for an update.
 	Domain     string
 	AcceptedAt time.Time

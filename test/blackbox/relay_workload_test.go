@@ -79,60 +79,6 @@ func (n *localNetwork) submitMail(ctx context.Context, random *rand.Rand, addres
 	return nil
 }
 
-func buildContent(label string, version int) map[string]any {
-	payload := buildLabeledPacket(payloadTag, label)
-	payloadV1 := bytes.Replace(payload, []byte{2, 7, 2, 7}, []byte{1, 0, 0, 0}, 1)
-	return map[string]any{"version": version, "payloads": map[string]any{"v1": payloadV1, "v2": payload}}
-}
-
-// buildAnnouncement returns the body of an upload. hold is in real time.
-func buildAnnouncement(label string, recipients []string, hold time.Duration) map[string]any {
-	var chunk []map[string]any
-	for _, recipient := range recipients {
-		chunk = append(chunk, map[string]any{"address": recipient, "key_packet": buildLabeledPacket(keyPacketTag, recipient)})
-	}
-	return map[string]any{
-		"content": buildContent(label, 1), "release_after": hold.Milliseconds() * timeScale, "release_deadline": 1_200_000,
-		"recipients": map[string]any{"digest": []byte{1}, "chunks": []any{map[string]any{"seipd_version": 2, "recipients": chunk}}},
-	}
-}
-
-// uploadAnnouncements uploads announcements, and amends or cancels some just before their release.
-func (n *localNetwork) uploadAnnouncements(ctx context.Context, random *rand.Rand, address string) error {
-	api := n.newAPIClient(address)
-	for index := 0; sleepUnlessDone(ctx, pickDuration(random, 100*time.Millisecond)); index++ {
-		formatLabel := func(version int) string { return fmt.Sprintf("update%d.%d.%s", index, version, getDomain(address)) }
-		recipients := pickMailboxes(random, 8)
-		hold := pickDuration(random, 80*time.Millisecond)
-		path := fmt.Sprintf("/announcements/announcement-%d", index)
-		type status struct {
-			State   string
-			Version int
-		}
-		var reply struct {
-			status
-			Conflict *status `json:"announcement"`
-		}
-		reply.Conflict = &reply.status
-		err := api.callUntilAnswered(http.MethodPut, path, buildAnnouncement(formatLabel(1), recipients, hold), &reply)
-		time.Sleep(hold / 2)
-		switch action := random.IntN(4); {
-		case err != nil:
-		case action == 0:
-			err = api.callUntilAnswered(http.MethodPatch, path, map[string]any{"if_revision": 1, "content": buildContent(formatLabel(2), 2)}, &reply)
-		case action == 1:
-			err = api.callUntilAnswered(http.MethodDelete, path+"?max_version=1", nil, &reply)
-		}
-		if err != nil {
-			return err
-		}
-		if accepted := (acceptedMail{Label: formatLabel(reply.Version), Recipients: recipients, IsUpdate: true}); reply.State != "cancelled" {
-			n.history.update(func(h *history) { h.Mail = append(h.Mail, accepted) })
-		}
-	}
-	return nil
-}
-
 func (n *localNetwork) startDrain(from, to string) error {
 	api := n.newAPIClient(from)
 	defer api.client.CloseIdleConnections()

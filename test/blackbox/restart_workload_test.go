@@ -5,7 +5,6 @@ package blackbox
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -34,13 +33,11 @@ func (n *localNetwork) createAccounts(addresses []string) error {
 	return failures.join()
 }
 
-// announceInChunks releases one announcement for each chunk of recipients. name must be unique.
-func (n *localNetwork) announceInChunks(announcer, name string, recipients []string) error {
-	api := n.newAPIClient(announcer)
-	defer api.client.CloseIdleConnections()
+// announceInChunks releases one upload on domain for each chunk of recipients. name must be unique.
+func (n *localNetwork) announceInChunks(domain, name string, recipients []string) error {
 	for index, chunk := range slices.Collect(slices.Chunk(recipients, chunkSize)) {
 		label := fmt.Sprintf("%s-%d", name, index)
-		if err := api.callUntilAnswered(http.MethodPut, "/announcements/announcement-"+label, buildAnnouncement(label, chunk, 0), nil); err != nil {
+		if err := n.releaseUpdate(label, domain, label, chunk); err != nil {
 			return err
 		}
 		n.history.update(func(h *history) {
@@ -77,7 +74,7 @@ func (r *run) restartLeader(domain string) error {
 // deliverAfterRestarts sends three rounds of updates to mailboxes that hold mail and drain.
 // A wrong preloaded state would reuse a UID, or drop or misdirect a forward.
 func (r *run) deliverAfterRestarts() error {
-	domain, announcer := pickOne(r.random, faultyDomains), "announcer@"+faultFreeDomains[1]
+	domain, holderDomain := pickOne(r.random, faultyDomains), faultFreeDomains[1]
 	owners, targets := formatAddresses("cold", domain, earlyMailboxCount+lateMailboxCount), formatAddresses("copy", faultFreeDomains[2], chunkSize)
 	r.random.Shuffle(len(owners), func(a, b int) { owners[a], owners[b] = owners[b], owners[a] })
 	early, late := owners[:earlyMailboxCount], owners[earlyMailboxCount:]
@@ -89,19 +86,19 @@ func (r *run) deliverAfterRestarts() error {
 	}
 	// Half of the late mailboxes drain from the start, a quarter from round 1, and the others never.
 	initialDrainCount := earlyMailboxCount + lateMailboxCount/2
-	failures.add(r.createAccounts(slices.Concat(targets, owners[initialDrainCount:], []string{announcer})))
+	failures.add(r.createAccounts(slices.Concat(targets, owners[initialDrainCount:])))
 	startDrains(0, initialDrainCount)
-	failures.add(r.announceInChunks(announcer, "round0", owners))
+	failures.add(r.announceInChunks(holderDomain, "round0", owners))
 	for round := 1; round <= 2 && failures.join() == nil; round++ {
 		failures.add(r.restartLeader(domain)) // The previous round may still be in flight.
 		var drains sync.WaitGroup
 		if round == 1 {
 			drains.Go(func() { startDrains(initialDrainCount, initialDrainCount+lateMailboxCount/4) })
 		}
-		failures.add(r.announceInChunks(announcer, fmt.Sprint("early", round), early))
+		failures.add(r.announceInChunks(holderDomain, fmt.Sprint("early", round), early))
 		drains.Wait()
 		failures.add(waitUntil(r.checkIdle))
-		failures.add(r.announceInChunks(announcer, fmt.Sprint("late", round), late))
+		failures.add(r.announceInChunks(holderDomain, fmt.Sprint("late", round), late))
 	}
 	if err := failures.join(); err != nil {
 		return err
@@ -117,7 +114,7 @@ func (r *run) deliverToLostAccounts() error {
 	if err := r.loseDisk(pickOne(r.random, diskReplacements), func() error { return r.createAccounts(owners) }); err != nil {
 		return err
 	}
-	if err := r.announceInChunks("announcer@"+domain, "lost", owners); err != nil {
+	if err := r.announceInChunks(domain, "lost", owners); err != nil {
 		return err
 	}
 	if err := r.waitForDeferrals(domain, len(owners)); err != nil {

@@ -214,11 +214,11 @@ func (r *run) createPopulation() (err error) {
 	return errors.Join(err, accountErr)
 }
 
-// startRelayLoad submits mail and announcements on domain, and writes a record there,
+// startRelayLoad submits mail and uploads on domain, and writes a record there,
 // also through otherDomain.
 func (r *run) startRelayLoad(ctx context.Context, tasks *taskGroup, domain, otherDomain string) {
 	tasks.start(func(random *rand.Rand) error { return r.submitMail(ctx, random, "sender@"+domain) })
-	tasks.start(func(random *rand.Rand) error { return r.uploadAnnouncements(ctx, random, "announcer@"+domain) })
+	tasks.start(func(random *rand.Rand) error { return r.sendUploads(ctx, random, domain) })
 	for writerIndex, proxy := range []string{domain, domain, otherDomain} {
 		tasks.start(func(random *rand.Rand) error {
 			return r.exchangeRecords(ctx, random, "writer@"+proxy, domain, uint64(writerIndex))

@@ -23,16 +23,14 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/format/cert/certtest"
-	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/record"
-	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/testbinary"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay/relaytest"
 )
 
 const (
@@ -264,43 +262,28 @@ func (d *dialog) submitMail(from, to address.Address, data string) *dialog {
 	return d.exchange("", "250").exchange("", "250").exchange("", "250")
 }
 
-func buildGroupTemplate(t testing.TB) api.Group {
-	var sessionKey keyupdate.SessionKey
-	user := certtest.NewUser(t, "user@"+targetDomain)
-	payloads, err := keyupdate.BuildPayloads(sessionKey, user.Certificate, address.UpdateSender(targetDomain), rand.Reader)
-	requireNoError(t, err)
-	chunks, _, err := keyupdate.BuildChunks(sessionKey, []keyupdate.Contact{{
-		Fingerprint: user.Certificate.Fingerprint(), Certificate: user.Certificate.Bytes(), Addresses: []address.Address{user.Address},
-	}}, time.Now(), rand.Reader)
-	requireNoError(t, err)
-	return api.Group{SEIPDVersion: 2, Payload: payloads.V2, Recipients: []api.TaggedRecipient{{KeyPacket: chunks[0].Recipients[0].KeyPacket}}}
-}
-
 func generateSigner() record.Signer {
 	return record.NewSigner([32]byte([]byte(rand.Text() + "padded")))
 }
 
-// buildUpload returns an upload that is due at once, for recipientCount addresses on one relay.
-func (h *harness) buildUpload(recipientCount int, getAddress func(index int) address.Address) (api.Upload, error) {
-	signer, group := generateSigner(), h.groupTemplate
+func buildGroupTemplate(t testing.TB) api.Group {
+	return relaytest.NewAnnouncer(t, "user@"+targetDomain).BuildGroup(1, "user@"+targetDomain)
+}
+
+// buildUpload returns an upload that is due at once, for recipientCount addresses.
+func (h *harness) buildUpload(recipientCount int, getAddress func(index int) address.Address) api.Upload {
+	group := h.groupTemplate
 	keyPacket := group.Recipients[0].KeyPacket
 	group.Recipients = make([]api.TaggedRecipient, recipientCount)
 	for index := range group.Recipients {
 		// The end of a key packet is ciphertext. Each differs, so that no slice is a repeat.
 		distinct := append(keyPacket[:len(keyPacket)-8:len(keyPacket)-8], rand.Text()[:8]...)
-		group.Recipients[index] = api.TaggedRecipient{Address: getAddress(index), Tag: release.Tag(index + 1), KeyPacket: distinct}
+		group.Recipients[index] = api.TaggedRecipient{Address: getAddress(index), KeyPacket: distinct}
 	}
-	sealed, err := release.Release{Reference: release.Reference{Version: 1}}.Seal(signer, [32]byte{})
-	return api.Upload{
-		Version: 1, ReleaseKey: signer.Key(), Release: sealed, ProgressSeed: []byte(rand.Text() + "padded"), EncryptionKey: make([]byte, 32),
-		Groups: []api.Group{group},
-	}, err
+	return relaytest.NewUpload(1, 0, group)
 }
 
 func (h *harness) putUpload(ctx context.Context, from source, login api.Credentials, recipientCount int, getAddress func(int) address.Address) error {
-	upload, err := h.buildUpload(recipientCount, getAddress)
-	if err == nil {
-		_, err = from.api.PutUpload(ctx, login, upload)
-	}
+	_, err := from.api.PutUpload(ctx, login, h.buildUpload(recipientCount, getAddress))
 	return err
 }

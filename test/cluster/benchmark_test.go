@@ -20,7 +20,7 @@ import (
 
 const (
 	coresPerNode = 2
-	// Each announcement goes to one group of contactsPerMover mailboxes, half
+	// Each upload goes to one group of contactsPerMover mailboxes, half
 	// of them on the measured relay and half on its peer.
 	contactsPerMover, groupCount = 400, 25
 	moverCount, concurrentMovers = 10_000, 64
@@ -30,7 +30,7 @@ const (
 type flood struct {
 	*workload
 	announcer *relaytest.Announcer
-	uploads   []api.Announcement
+	groups    []api.Group
 }
 
 // startPinned starts a relay of nodeCount nodes and its peer, each on its own cores.
@@ -52,7 +52,7 @@ func startPinned(b *testing.B, nodeCount int) (*testNetwork, *flood) {
 		n.grow()
 		n.waitUntilRedundant()
 	}
-	f := &flood{workload: newWorkload(b, n.networkFile), uploads: make([]api.Announcement, groupCount)}
+	f := &flood{workload: newWorkload(b, n.networkFile), groups: make([]api.Group, groupCount)}
 	f.announcer = relaytest.NewAnnouncer(b, "mover@"+replicatedDomain)
 	f.recipients = make([]api.Credentials, contactsPerMover*groupCount)
 	parallel.ForEach(len(f.recipients), func(index int) {
@@ -63,13 +63,13 @@ func startPinned(b *testing.B, nodeCount int) (*testNetwork, *flood) {
 		for _, login := range f.recipients[group*contactsPerMover:][:contactsPerMover] {
 			addresses = append(addresses, login.Address)
 		}
-		f.uploads[group] = f.announcer.BuildUpload(1, 0, addresses...)
+		f.groups[group] = f.announcer.BuildGroup(1, addresses...)
 	})
 	return n, f
 }
 
 // run returns once all updates are in their mailboxes. It calls onAnnounced
-// after each accepted announcement.
+// after each accepted upload.
 func (f *flood) run(n *testNetwork, onAnnounced func(moverIndex int)) {
 	var nextMover atomic.Int64
 	var movers sync.WaitGroup
@@ -77,9 +77,9 @@ func (f *flood) run(n *testNetwork, onAnnounced func(moverIndex int)) {
 		movers.Go(func() {
 			for index := int(nextMover.Add(1)) - 1; index < moverCount; index = int(nextMover.Add(1)) - 1 {
 				// A relay drops an identical update as a repeat, so each has its own payload.
-				upload := f.uploads[index%groupCount]
-				upload.Content = f.announcer.BuildContent(1)
-				f.announce(f.createAccount(replicatedDomain), upload)
+				group := f.groups[index%groupCount]
+				group.Payload = f.announcer.BuildPayload(1)
+				f.announce(f.createAccount(replicatedDomain), relaytest.NewUpload(1, 0, group))
 				onAnnounced(index)
 			}
 		})
@@ -124,7 +124,7 @@ func BenchmarkThroughput(b *testing.B) {
 }
 
 // BenchmarkFailover kills the leader halfway through the flood, and reports the
-// time until the relay accepts an announcement again. Run it with -benchtime 1x.
+// time until the relay accepts an upload again. Run it with -benchtime 1x.
 func BenchmarkFailover(b *testing.B) {
 	n, load := startPinned(b, server.NodeCount)
 	var mutex sync.Mutex

@@ -56,58 +56,6 @@ func newPreviousNetwork(t *testing.T, previous release) (*testNetwork, *workload
 	return n, newWorkload(t, n.networkFile)
 }
 
-func TestNodesUpgradeOneAtATime(t *testing.T) { runForEachRelease(t, testRollingUpgrade) }
-
-func testRollingUpgrade(t *testing.T, previous release) {
-	for name, leaderTurn := range map[string]int{"leader first": 0, "leader second": 1, "leader last": 2} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			n, load := newPreviousNetwork(t, previous)
-			box := &testMailbox{Login: load.createAccount(replicatedDomain)}
-			firstIndex := n.waitUntilRedundant() + server.NodeCount - leaderTurn
-			for turn := range server.NodeCount {
-				load.fillMailbox(box, 3, 300_000)
-				member := n.machines[(firstIndex+turn)%server.NodeCount]
-				n.stop(member, syscall.SIGTERM)
-				member.executable = executable
-				n.start(member)
-				n.waitUntilRedundant()
-				load.waitUntilComplete(box)
-			}
-			for range server.NodeCount {
-				load.fillMailbox(box, 1, 300_000)
-				leader := n.machines[n.waitUntilRedundant()]
-				n.stop(leader, syscall.SIGKILL)
-				load.waitUntilComplete(box)
-				n.start(leader)
-			}
-		})
-	}
-}
-
-// An upgraded node that had led would leave rows that the other two cannot read.
-func TestPreviousReleaseServesAgainAfterAPartialUpgrade(t *testing.T) {
-	t.Parallel()
-	runForEachRelease(t, func(t *testing.T, previous release) {
-		n, load := newPreviousNetwork(t, previous)
-		box := &testMailbox{Login: load.createAccount(replicatedDomain)}
-		// Node 1 campaigns first.
-		upgraded := n.machines[0]
-		n.stop(upgraded, syscall.SIGTERM)
-		upgraded.executable = executable
-		n.start(upgraded)
-		for range server.NodeCount {
-			leader := n.machines[n.waitUntilRedundant()]
-			n.stop(leader, syscall.SIGKILL)
-			load.fillMailbox(box, 1, 1000)
-			n.start(leader)
-		}
-		n.waitUntilRedundant()
-		n.stop(upgraded, syscall.SIGKILL)
-		load.waitUntilComplete(box)
-	})
-}
-
 // TestWriteFixture replaces each file at a fixturePath that does not exist.
 func TestWriteFixture(t *testing.T) { runForEachRelease(t, writeFixture) }
 

@@ -24,11 +24,11 @@ const (
 	requestTimeout = 2 * time.Second
 	retryDelay     = 20 * time.Millisecond
 	// The intervals keep each client below the relay's rate limits.
-	mailInterval, announcementInterval, recordInterval = 100 * time.Millisecond, 300 * time.Millisecond, 50 * time.Millisecond
-	recipientsPerRelay, recordClientCount              = 20, 4
+	mailInterval, uploadInterval, recordInterval = 100 * time.Millisecond, 300 * time.Millisecond, 50 * time.Millisecond
+	recipientsPerRelay, recordClientCount        = 20, 4
 )
 
-// workload sends mail, announcements and record operations to the replicated
+// workload sends mail, uploads and record operations to the replicated
 // relay, and keeps what it needs to check the outcome.
 type workload struct {
 	t       testing.TB
@@ -41,10 +41,10 @@ type workload struct {
 	clients sync.WaitGroup
 
 	mutex sync.Mutex
-	// messages holds the accepted mail, and announcementCount the accepted announcements.
-	messages          [][]byte
-	announcementCount int
-	recordHistory     []porcupine.Operation
+	// messages holds the accepted mail, and uploadCount the accepted uploads.
+	messages      [][]byte
+	uploadCount   int
+	recordHistory []porcupine.Operation
 	// lastSuccess and longestGap describe the record operations.
 	lastSuccess time.Time
 	longestGap  time.Duration
@@ -113,9 +113,10 @@ func (w *workload) start() {
 	for _, domain := range []string{replicatedDomain, peerDomain} {
 		sender := w.createAccount(domain)
 		w.startClient(mailInterval, func() { w.submitMail(sender, addresses) })
-		w.startClient(announcementInterval, func() {
+		w.startClient(uploadInterval, func() {
 			mover := w.createAccount(domain)
-			w.announce(mover, relaytest.NewAnnouncer(w.t, mover.Address).BuildUpload(1, 200*time.Millisecond, addresses...))
+			upload := relaytest.NewAnnouncer(w.t, mover.Address).BuildUpload(1, 200*time.Millisecond, addresses...)
+			w.announce(mover, upload)
 		})
 	}
 	var seed [32]byte
@@ -137,30 +138,26 @@ func (w *workload) submitMail(sender api.Credentials, recipients []address.Addre
 	w.messages = append(w.messages, message)
 }
 
-func (w *workload) announce(mover api.Credentials, upload api.Announcement) {
-	id := api.ID(strings.ToLower(rand.Text()))
+func (w *workload) announce(mover api.Credentials, upload api.Upload) {
 	w.retry(func(ctx context.Context) error {
-		_, err := w.api.PutAnnouncement(ctx, mover, id, upload)
-		if api.HasCode(err, api.CodeConflict) {
-			return nil // An earlier attempt lost only its reply.
-		}
+		_, err := w.api.PutUpload(ctx, mover, upload)
 		return err
 	})
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.announcementCount++
+	w.uploadCount++
 }
 
 // waitForProgress returns once every kind of client has succeeded again.
 func (w *workload) waitForProgress() {
 	w.t.Helper()
 	w.mutex.Lock()
-	messageCount, announcementCount, start := len(w.messages), w.announcementCount, time.Now()
+	messageCount, uploadCount, start := len(w.messages), w.uploadCount, time.Now()
 	w.mutex.Unlock()
 	waitUntil(w.t, func() error {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		if len(w.messages) < messageCount+4 || w.announcementCount < announcementCount+2 || w.lastSuccess.Before(start) {
+		if len(w.messages) < messageCount+4 || w.uploadCount < uploadCount+2 || w.lastSuccess.Before(start) {
 			return errors.New("the workload makes no progress")
 		}
 		return nil
@@ -168,7 +165,7 @@ func (w *workload) waitForProgress() {
 }
 
 // verify stops the clients, and checks that every recipient has each accepted
-// message and announcement exactly once, and that the record is linearizable.
+// message and upload exactly once, and that the record is linearizable.
 func (w *workload) verify() {
 	w.t.Helper()
 	close(w.stopped)
@@ -182,8 +179,8 @@ func (w *workload) verify() {
 	if err := checkRecordHistory(w.recordHistory); err != nil {
 		w.t.Error(err)
 	}
-	w.t.Logf("%d messages and %d announcements, each to %d mailboxes; %d record operations, at most %v apart",
-		len(w.messages), w.announcementCount, len(w.recipients), len(w.recordHistory), w.longestGap.Round(time.Millisecond))
+	w.t.Logf("%d messages and %d uploads, each to %d mailboxes; %d record operations, at most %v apart",
+		len(w.messages), w.uploadCount, len(w.recipients), len(w.recordHistory), w.longestGap.Round(time.Millisecond))
 }
 
 // checkMailbox returns an error while mail is missing, and fails the test for a repeat.
@@ -205,8 +202,8 @@ func (w *workload) checkMailbox(login api.Credentials) error {
 			return fmt.Errorf("%s lacks message %d of %d", login.Address, index+1, len(w.messages))
 		}
 	}
-	if updateCount := len(fetched) - len(w.messages); updateCount != w.announcementCount {
-		return fmt.Errorf("%s has %d updates, expected %d", login.Address, updateCount, w.announcementCount)
+	if updateCount := len(fetched) - len(w.messages); updateCount != w.uploadCount {
+		return fmt.Errorf("%s has %d updates, expected %d", login.Address, updateCount, w.uploadCount)
 	}
 	return nil
 }

@@ -81,12 +81,7 @@ func newCrashTest(t *testing.T, point string, timeScale float64, configure func(
 	var err error
 	c.relays, err = localnet.Create(t.Context(), localnet.Options{
 		Directory: t.TempDir(), Executable: executable, Domains: c.domains, TimeScale: timeScale,
-		Configure: func(config *server.Config) {
-			config.Outbox.RestartGrace = server.Duration(10 * time.Second)
-			if configure != nil {
-				configure(config)
-			}
-		},
+		Configure: configure,
 	})
 	requireNoError(t, err)
 	t.Cleanup(func() {

@@ -1,12 +1,9 @@
 package chat
 
 import (
-	"bytes"
 	"errors"
-	"net/mail"
 	"strings"
 
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -107,12 +104,6 @@ func (c *Service) decodeMail(message fetch.Message, options pgpmime.DecryptOptio
 	incoming := IncomingMail{Message: message}
 	if incoming.Err = message.Err; incoming.Err != nil {
 		return incoming
-	}
-	const maxHeaderSize = 256 << 10
-	if outer, err := mail.ReadMessage(bytes.NewReader(message.Raw[:min(len(message.Raw), maxHeaderSize)])); err == nil {
-		if _, _, isReceipt := api.ParseReceiptID(outer.Header.Get("Message-Id")); isReceipt {
-			return incoming
-		}
 	}
 	if incoming.Received, incoming.Err = pgpmime.DecryptWithOptions(c.Identity, message.Raw, options); incoming.Err == nil {
 		limitText(&incoming.Received.Message, max(maxTextExpansion*len(message.Raw), sharedAllowance))

@@ -114,7 +114,7 @@ func TestUpdatesAreForwarded(t *testing.T) {
 	f.startDrain(f.first, 1, f.third.Address)
 	for _, mover := range []api.Credentials{f.sender, f.CreateAccount(0), f.CreateAccount(2)} {
 		upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, f.first.Address)
-		_, err := f.API().PutAnnouncement(t.Context(), mover, "announcement", upload)
+		_, err := f.API().PutUpload(t.Context(), mover, upload)
 		f.requireNoError(err)
 	}
 	f.WaitUntilSettled()
@@ -195,7 +195,7 @@ func TestUpdateLoopsEnd(t *testing.T) {
 	f.startDrain(local, 1, f.first.Address)
 	for _, mover := range []api.Credentials{f.sender, f.CreateAccount(0)} {
 		upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, f.first.Address)
-		_, err := f.API().PutAnnouncement(t.Context(), mover, "announcement", upload)
+		_, err := f.API().PutUpload(t.Context(), mover, upload)
 		f.requireNoError(err)
 	}
 	f.WaitUntilSettled()

@@ -16,7 +16,7 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// The tables of the holder, which follow those of package outbox.
+// The tables of the holder, which follow those in announcements.go.
 const (
 	// tableUploads maps an owner and a version to an upload.
 	tableUploads = store.TableAnnouncement + 8 + iota

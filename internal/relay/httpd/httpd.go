@@ -1,7 +1,7 @@
 // Package httpd serves the HTTPS API that package api defines.
 //
 // [New] returns the handler. It authenticates, decodes and encodes; the
-// decisions are those of the outbox, the drain and the mailboxes.
+// decisions are those of the holder, the drain and the mailboxes.
 package httpd
 
 import (
@@ -111,7 +111,7 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 // rejectUnknownPath avoids CodeNotFound, which tells a client that the relay
 // has lost a resource.
 func rejectUnknownPath(request *http.Request, _ address.Address) (any, error) {
-	return nil, api.Errorf(api.CodeInvalidRequest, "the API has no %s %.100q", request.Method, request.URL.Path)
+	return nil, api.Errorf(api.CodeInvalidRequest, "the API has no %s %.100q; if your client is older than this relay, upgrade it on all your devices", request.Method, request.URL.Path)
 }
 
 type holderKey struct{}

@@ -45,7 +45,6 @@ func sendRequest(t *testing.T, transport http.RoundTripper, login api.Credential
 func TestInvalidRequestsNameTheCause(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	owner, transport := relays.CreateAccount(0), relays.Network().NewHTTPTransport()
-	const announcement = api.PathAnnouncements + "announcement"
 	for _, test := range []struct {
 		login              api.Credentials
 		method, path, body string
@@ -66,13 +65,10 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 		{owner, "PUT", api.PathDrain, strings.Repeat(" ", 65<<10), api.CodeTooLarge, "65536 bytes"},
 		{owner, "DELETE", api.PathDrain, "", api.CodeInvalidRequest, "version"},
 		{owner, "GET", api.PathDrain, "", api.CodeNotFound, "not draining"},
-		{owner, "PUT", announcement, "{", api.CodeInvalidRequest, "unexpected end"},
-		{owner, "PUT", announcement, "{}", api.CodeInvalidRequest, "content.version"},
-		{owner, "PUT", announcement, `{"release_after":-1}`, api.CodeInvalidRequest, "out of range"},
-		{owner, "PATCH", announcement, `{"release_after":0}`, api.CodeNotFound, "does not exist"},
-		{owner, "DELETE", announcement + "?max_version=x", "", api.CodeInvalidRequest, "max_version"},
-		{owner, "DELETE", announcement + "?max_version=1", "", "", ""},
-		{owner, "GET", announcement + "?detail=all", "", api.CodeInvalidRequest, "detail"},
+		{owner, "PUT", api.PathUploads, "{", api.CodeInvalidRequest, "unexpected end"},
+		{owner, "PUT", api.PathUploads, "{}", api.CodeInvalidRequest, "version is missing"},
+		{owner, "PUT", api.PathUploads, `{"hold":-1}`, api.CodeInvalidRequest, "out of range"},
+		{owner, "PUT", api.PathPrefix + "/announcements/announcement", "{}", api.CodeInvalidRequest, "upgrade"},
 	} {
 		refusal := sendRequest(t, transport, test.login, test.method, test.path, test.body)
 		if refusal.Code != test.code || !strings.Contains(refusal.Message, test.message) {
@@ -116,15 +112,16 @@ func FuzzRequestBody(f *testing.F) {
 	relays := relaytest.Start(f, 1, relaytest.Options{Logger: slog.New(slog.DiscardHandler)})
 	owner, transport := relays.CreateAccount(0), relays.Network().NewHTTPTransport()
 	routes := [][2]string{
-		{"PUT", api.PathAnnouncements + "announcement"}, {"PATCH", api.PathAnnouncements + "announcement"},
+		{"PUT", api.PathUploads},
 		{"PUT", api.PathDrain}, {"PUT", api.PathAccount}, {"PUT", api.PathDevices + "device-1"},
 	}
-	upload, err := json.Marshal(relaytest.NewAnnouncer(f, owner.Address).BuildUpload(certtest.InitialVersion, time.Hour, owner.Address))
+	upload := relaytest.NewAnnouncer(f, owner.Address).BuildUpload(certtest.InitialVersion, time.Hour, owner.Address)
+	encoded, _, err := api.EncodeBody(upload)
 	if err != nil {
 		f.Fatal(err)
 	}
 	for index, body := range []string{
-		string(upload), `{"if_revision":1,"recipients":{"chunks":[]}}`,
+		string(encoded),
 		`{"forward_to":["a@relay1.test"],"version":1}`, `{"devices":["device-1"]}`, `{"uid_validity":1,"uid":2}`,
 	} {
 		f.Add(uint8(index), body)

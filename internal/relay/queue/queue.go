@@ -54,7 +54,7 @@ const (
 	KindNone Kind = iota
 	// KindSubmission gets no Delivered outcomes.
 	KindSubmission
-	KindAnnouncement
+	_ // Announcements of 7266670 can still be queued with this value. It has no handler.
 	KindDrain
 	// KindForwardedSlices needs only its Refused outcomes.
 	KindForwardedSlices

@@ -67,7 +67,7 @@ func TestUpdateWaitsForAnAccountThatTheBackupLacks(t *testing.T) {
 			relays.Restart(0)
 
 			upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion, 0, contact.Address)
-			_, err = relays.API().PutAnnouncement(t.Context(), mover, "announcement", upload)
+			_, err = relays.API().PutUpload(t.Context(), mover, upload)
 			requireNoError(t, err)
 			isDeferred := func() bool {
 				destinations := relays.GetStatus(moverRelay).Destinations

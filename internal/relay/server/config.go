@@ -46,7 +46,7 @@ type Config struct {
 	Outbound   OutboundConfig   `toml:"outbound"`
 	Limits     LimitsConfig     `toml:"limits"`
 	Apps       AppsConfig       `toml:"apps" comment:"What Delta Chat gets from this relay beside mail."`
-	Outbox     OutboxConfig     `toml:"outbox" comment:"Announcements of relay changes."`
+	Outbox     OutboxConfig     `toml:"outbox,omitempty"`
 	Federation FederationConfig `toml:"federation" comment:"Mail to and from other relays."`
 	Retention  RetentionConfig  `toml:"retention"`
 	Records    RecordsConfig    `toml:"records" comment:"Signed records, by which devices and contacts find a user whose relay has died."`
@@ -82,10 +82,9 @@ type OutboundConfig struct {
 	PrivateNetworks []netip.Prefix `toml:"private_networks" comment:"Private ranges that the relay may connect to, such as ['10.1.0.0/16']. It connects to no others."`
 }
 
-// OutboxConfig holds the timers of the announcement outbox. Clients choose the
-// hold time of each announcement.
+// OutboxConfig has no effect. The configuration files of earlier releases contain it.
 type OutboxConfig struct {
-	RestartGrace Duration `toml:"restart_grace" comment:"After an outage, how long an overdue announcement waits for its cancellation."`
+	RestartGrace Duration `toml:"restart_grace,omitempty"`
 }
 
 // FederationConfig trades the latency of updates for CPU time.
@@ -153,7 +152,6 @@ func NewConfig(directory, domain string) Config {
 		Apps:       AppsConfig{NotifierURL: defaultNotifierURL},
 		Outbound:   OutboundConfig{PrivateNetworks: []netip.Prefix{}},
 		Records:    RecordsConfig{UsesPublicList: true, QuotaBytes: 2 << 30},
-		Outbox:     OutboxConfig{RestartGrace: Duration(2 * time.Minute)},
 		Federation: FederationConfig{BatchDelay: Duration(3500 * time.Millisecond)},
 		Retention: RetentionConfig{
 			Drain:       Duration(30 * day),
@@ -234,7 +232,6 @@ func (c *Config) validate() error {
 		c.TLS.validate(),
 		checkNotEmpty("dkim.selector", c.DKIM.Selector),
 		checkNotEmpty("dkim.key_file", c.DKIM.KeyFile),
-		checkDuration("outbox.restart_grace", c.Outbox.RestartGrace),
 		checkDuration("federation.batch_delay", c.Federation.BatchDelay),
 		checkDuration("retention.drain", c.Retention.Drain),
 		checkDuration("retention.chat", c.Retention.Chat),

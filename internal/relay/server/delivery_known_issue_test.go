@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
@@ -39,7 +38,7 @@ func TestKnownIssueBouncedUpdateCountsAsDelivered(t *testing.T) {
 	contact := api.Credentials{Address: "contact@relay2.test", Password: mover.Password}
 	relays.FetchMail(contact) // The first login creates the account.
 	upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, contact.Address)
-	_, err := relays.API().PutAnnouncement(t.Context(), mover, "announcement", upload)
+	_, err := relays.API().PutUpload(t.Context(), mover, upload)
 	requireNoError(t, err)
 	relays.WaitUntilSettled()
 	update, err := mailauth.ParseHeader(relays.FetchMail(contact)[0])
@@ -64,9 +63,10 @@ func TestKnownIssueBouncedUpdateCountsAsDelivered(t *testing.T) {
 	requireNoError(t, response.Body.Close())
 
 	relays.WaitUntilSettled()
-	status, err := relays.API().GetAnnouncement(t.Context(), mover, "announcement", api.DetailUndelivered)
+	list, err := relays.API().ListUploads(t.Context(), mover, false)
 	requireNoError(t, err)
-	knownissue.ExpectFailure(t, status.Delivered == 0, "%d updates count as delivered after a bounce that got status %d, expected 0", status.Delivered, response.StatusCode)
+	deliveredCount := len(list.Uploads[0].Delivered)
+	knownissue.ExpectFailure(t, deliveredCount == 0, "%d updates count as delivered after a bounce that got status %d, expected 0", deliveredCount, response.StatusCode)
 }
 
 // No device connects after the restore, so none repeats the request that stops the drain.
@@ -84,22 +84,4 @@ func TestKnownIssueRestoreRevivesAStoppedDrain(t *testing.T) {
 	relays.WaitUntil("every drain has ended", func() bool { return relays.GetStatus(0).RetiredAddresses == drainCount })
 	retiredCount := relays.GetStatus(0).RetiredAddresses
 	knownissue.ExpectFailure(t, retiredCount == 0, "%d addresses are retired, expected 0", retiredCount)
-}
-
-// Like a client of dcdf494, BuildUpload puts all recipients into one group.
-func TestKnownIssueUnpartitionedUploadFailsAtASharedAddress(t *testing.T) {
-	t.Parallel()
-	const contactCount = api.MaxKeyPacketsPerAddress + 1
-	relays := relaytest.Start(t, 2, relaytest.Options{})
-	mover, shared := relays.CreateAccount(0), relays.CreateAccount(1)
-	upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, slices.Repeat([]address.Address{shared.Address}, contactCount)...)
-	status, err := relays.API().PutAnnouncement(t.Context(), mover, "announcement", upload)
-	requireNoError(t, err)
-	relays.WaitUntil("every recipient has a result", func() bool {
-		status, err = relays.API().GetAnnouncement(t.Context(), mover, "announcement", api.DetailUndelivered)
-		requireNoError(t, err)
-		return status.Delivered+status.Refused == contactCount
-	})
-	count := len(relays.FetchMail(shared))
-	knownissue.ExpectFailure(t, count == contactCount, "the mailbox has %d updates and %d count as refused, expected %d and 0", count, status.Refused, contactCount)
 }

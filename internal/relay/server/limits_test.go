@@ -99,17 +99,17 @@ func TestConnectionLimitsRefuseInEachProtocol(t *testing.T) {
 	}
 }
 
-func TestRecipientLimitDefersMailAndAnnouncementsOfOneAccount(t *testing.T) {
+func TestRecipientLimitDefersMailAndUploadsOfOneAccount(t *testing.T) {
 	relays := startLimitedRelay(t, func(limits *server.LimitsConfig) { limits.RecipientsPerHour = 2 })
 	sender, other := relays.CreateAccount(0), relays.CreateAccount(0)
 	upload := relaytest.NewAnnouncer(t, sender.Address).BuildUpload(certtest.InitialVersion, 0, other.Address, "a@relay1.test", "b@relay1.test")
 	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), sender.Address, other.Address))
 	requireErrorText(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), other.Address), "451")
-	if _, err := relays.API().PutAnnouncement(t.Context(), sender, "announcement", upload); !api.HasCode(err, api.CodeRateLimited) {
+	if _, err := relays.API().PutUpload(t.Context(), sender, upload); !api.HasCode(err, api.CodeRateLimited) {
 		t.Fatalf("upload returned %v, expected rate_limited", err)
 	}
 	requireNoError(t, relays.SubmitMail(other, relaytest.NewMail(t, other.Address), sender.Address))
 	relays.Clock().Jump(time.Hour)
-	_, err := relays.API().PutAnnouncement(t.Context(), sender, "announcement", upload)
+	_, err := relays.API().PutUpload(t.Context(), sender, upload)
 	requireNoError(t, err)
 }

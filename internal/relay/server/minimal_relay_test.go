@@ -14,9 +14,9 @@ import (
 )
 
 // deliverUpdate returns the update as the owner fetches it.
-func (n closingNetwork) deliverUpdate(id api.ID, version uint32) []byte {
+func (n closingNetwork) deliverUpdate(version uint32) []byte {
 	upload := relaytest.NewAnnouncer(n.t, n.sender.Address).BuildUpload(version, 0, n.owner.Address)
-	_, err := n.API().PutAnnouncement(n.t.Context(), n.sender, id, upload)
+	_, err := n.API().PutUpload(n.t.Context(), n.sender, upload)
 	requireNoError(n.t, err)
 	n.WaitUntilSettled()
 	messages := n.FetchMail(n.owner)
@@ -27,11 +27,11 @@ func TestMinimalRelayKeepsUnfetchedUpdates(t *testing.T) {
 	for name, hasDevice := range map[string]bool{"with a linked device": true, "without one": false} {
 		t.Run(name, func(t *testing.T) {
 			n := startClosingNetwork(t, 40*day)
-			earlier := n.deliverUpdate("announcement-1", certtest.InitialVersion+1)
+			earlier := n.deliverUpdate(certtest.InitialVersion + 1)
 			if hasDevice {
 				requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner)))
 			}
-			later := n.deliverUpdate("announcement-2", certtest.InitialVersion+2)
+			later := n.deliverUpdate(certtest.InitialVersion + 2)
 			if !bytes.Contains(later, []byte("keyupdate@")) || slices.Equal(earlier, later) {
 				t.Fatalf("the last message is %q, expected the second update", later)
 			}

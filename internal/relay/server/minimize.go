@@ -20,7 +20,6 @@ import (
 	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailbox"
-	"example.org/vostok/internal/relay/outbox"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
@@ -186,9 +185,9 @@ func (m *minimization) run(target offlineRelay) (err error) {
 
 func (m *minimization) countUnfinishedChanges(reader store.Reader) error {
 	uploadCount, holderErr := holder.CountActive(reader)
-	announcements, outboxErr := outbox.LoadStats(reader)
-	m.summary.UnfinishedChanges = uploadCount + announcements.Held + announcements.Released
-	return errors.Join(holderErr, outboxErr)
+	announcementCount, announcementErr := holder.CountHeldAnnouncements(reader)
+	m.summary.UnfinishedChanges = uploadCount + announcementCount
+	return errors.Join(holderErr, announcementErr)
 }
 
 func (m *minimization) commit() error {

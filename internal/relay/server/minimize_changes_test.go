@@ -12,7 +12,7 @@ import (
 func TestMinimizeReportsUnfinishedRelayChanges(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	upload := relaytest.NewAnnouncer(t, n.owner.Address).BuildUpload(certtest.InitialVersion+1, 10*time.Minute, n.sender.Address)
-	_, err := n.API().PutAnnouncement(t.Context(), n.owner, "announcement", upload)
+	_, err := n.API().PutUpload(t.Context(), n.owner, upload)
 	requireNoError(t, err)
 	n.requireMinimizeRefusal("0 deliveries and 1 relay changes")
 	if summary := n.minimizeAndSwitch(server.MinimizeOptions{DiscardsQueue: true}); summary.UnfinishedChanges != 1 {

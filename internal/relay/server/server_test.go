@@ -101,7 +101,7 @@ func (b *lockedBuffer) String() string {
 	return b.buffer.String()
 }
 
-// The relays restart repeatedly while they release announcements and forward
+// The relays restart repeatedly while they release uploads and forward
 // the updates of a draining contact.
 func TestRestartsNeitherLoseNorRepeatUpdates(t *testing.T) {
 	const relayCount, moverCount = 3, 12
@@ -119,7 +119,7 @@ func TestRestartsNeitherLoseNorRepeatUpdates(t *testing.T) {
 		mover := relays.CreateAccount(moverIndex % relayCount)
 		hold := time.Duration(random.IntN(2)) * time.Minute
 		upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion, hold, oldMailbox.Address, contact.Address)
-		_, err := relays.API().PutAnnouncement(t.Context(), mover, "announcement", upload)
+		_, err := relays.API().PutUpload(t.Context(), mover, upload)
 		requireNoError(t, err)
 		relays.Clock().Jump(time.Minute)
 		time.Sleep(time.Duration(random.IntN(10_000)) * time.Microsecond)

@@ -18,7 +18,6 @@ import (
 	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/mailbox"
-	"example.org/vostok/internal/relay/outbox"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/push"
 	"example.org/vostok/internal/relay/queue"
@@ -44,7 +43,6 @@ type services struct {
 	receiver    *federation.Receiver
 	slots       *queue.Slots
 	queue       *queue.Queue
-	outbox      *outbox.Service
 	holder      *holder.Service
 	drains      *drain.Service
 	records     *records.Service
@@ -113,7 +111,6 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		"retention":   set.mailboxes.Run,
 		"queue":       set.queue.Run,
 		"notices":     func(ctx context.Context) error { return set.receiver.RunNotices(ctx, set.peers) },
-		"outbox":      set.outbox.Run,
 		"holder":      set.holder.Run,
 		"records":     set.records.Run,
 		"shutdown":    set.shutdown.Run,
@@ -121,6 +118,11 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 	} {
 		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
 	}
+	set.goroutines.Go(func() {
+		if err := holder.ReleaseAnnouncements(ctx, s.store, set.queue, s.config.Domain); err != nil && ctx.Err() == nil {
+			s.options.Logger.Error("announcements of an earlier release stay held until the next start", "error", err)
+		}
+	})
 	if set.push != nil {
 		set.startGoroutine(ctx, s.options.Logger, "push", func() error { return set.push.Run(ctx) })
 	}

@@ -174,8 +174,8 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 		status.IsMinimal = isMinimal && state.Notice != nil
 		return errors.Join(activeErr, retiredErr, err, minimalErr)
 	})
-	announcements, outboxErr := set.countUnfinishedChanges(ctx)
-	status.HeldAnnouncements, status.ReleasedAnnouncements = announcements.Held, announcements.Released
+	uploads := set.holder.GetStats()
+	status.HeldAnnouncements, status.ReleasedAnnouncements = uploads.Held, uploads.Released
 
 	drains, drainErr := set.drains.GetStats(ctx)
 	status.RemainingUsers, status.Drains, status.DrainBacklogs = activeCount-min(drains.Active, activeCount), drains.Active, drains.Backlogs
@@ -193,5 +193,5 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 	storage := s.store.Stats()
 	status.DiskBytes, status.CompactionDebtBytes = storage.DiskBytes, storage.CompactionDebtBytes
 	status.CompactionsInProgress = storage.CompactionsInProgress + storage.FlushesInProgress
-	return errors.Join(usersErr, outboxErr, drainErr)
+	return errors.Join(usersErr, drainErr)
 }

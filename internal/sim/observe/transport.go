@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/sim/history"
@@ -25,7 +24,7 @@ type transport struct {
 }
 
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.Method == http.MethodPut && (request.URL.Path == api.PathUploads || strings.HasPrefix(request.URL.Path, api.PathAnnouncements)) {
+	if request.Method == http.MethodPut && request.URL.Path == api.PathUploads {
 		if err := t.recordUpload(request); err != nil {
 			return nil, fmt.Errorf("inspect upload: %w", err)
 		}
@@ -53,7 +52,7 @@ func (t *transport) recordUpload(request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	events, err := listRecipients(request.URL.Path, body)
+	events, err := listRecipients(body)
 	id := history.Digest(body)
 	if len(events) > smallUploadSize && id%largeUploadSampling != 0 {
 		return err
@@ -66,17 +65,7 @@ func (t *transport) recordUpload(request *http.Request) error {
 }
 
 // listRecipients returns List and Count for each recipient of an upload, in its order.
-func listRecipients(path string, body []byte) (events []history.Event, err error) {
-	if path != api.PathUploads {
-		var announcement api.Announcement
-		err = api.DecodeBody(body, &announcement)
-		for index, chunk := range announcement.Recipients.Chunks {
-			for _, recipient := range chunk.Recipients {
-				events = append(events, history.Event{List: history.Digest(recipient.Address), Count: uint32(index)})
-			}
-		}
-		return events, err
-	}
+func listRecipients(body []byte) (events []history.Event, err error) {
 	var upload api.Upload
 	err = api.DecodeBody(body, &upload)
 	for index, group := range upload.Groups {
