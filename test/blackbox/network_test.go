@@ -206,8 +206,7 @@ type relayStatus struct {
 }
 
 type destinationStatus struct {
-	Domain             string `json:"domain"`
-	DeferredDeliveries int    `json:"deferred_deliveries"`
+	Domain string `json:"domain"`
 }
 
 // findLeader returns the node that serves domain.

@@ -117,13 +117,13 @@ func (r *run) deliverToLostAccounts() error {
 	if err := r.announceInChunks(domain, "lost", owners); err != nil {
 		return err
 	}
-	if err := r.waitForDeferrals(domain, len(owners)); err != nil {
+	if err := r.newMover("lost-0", domain).waitForDeferrals(len(owners)); err != nil {
 		return err
 	}
 	if err := r.jumpCalendar(29 * day); err != nil {
 		return err
 	}
-	if err := r.waitForDeferrals(domain, len(owners)); err != nil {
+	if err := r.newMover("lost-0", domain).waitForDeferrals(len(owners)); err != nil {
 		return err
 	}
 	// The login to IMAP creates each account again.
@@ -131,15 +131,4 @@ func (r *run) deliverToLostAccounts() error {
 		return err
 	}
 	return r.waitForDelivery(owners)
-}
-
-// waitForDeferrals waits until diskLossDomain has deferred expectedCount deliveries of domain.
-func (n *localNetwork) waitForDeferrals(domain string, expectedCount int) error {
-	return waitUntil(func() error {
-		_, status, err := n.findLeader(domain)
-		if slices.Contains(status.Destinations, destinationStatus{diskLossDomain, expectedCount}) {
-			return nil
-		}
-		return errors.Join(fmt.Errorf("%s has the destinations %+v, expected %d deferred deliveries to %s", domain, status.Destinations, expectedCount, diskLossDomain), err)
-	})
 }

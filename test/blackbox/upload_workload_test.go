@@ -4,6 +4,7 @@ package blackbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -42,6 +43,19 @@ func (m mover) putUpload(upload api.Upload) (status api.UploadStatus, err error)
 		return err
 	})
 	return status, err
+}
+
+// waitForDeferrals waits until the holder still has expectedCount recipients, all of them deferred.
+func (m mover) waitForDeferrals(expectedCount int) error {
+	defer m.transport.CloseIdleConnections()
+	return waitUntil(func() error {
+		list, err := api.NewClient(m.transport.Transport).ListUploads(context.Background(), m.login, false)
+		if err == nil && len(list.Uploads) == 1 && len(list.Uploads[0].Held) == expectedCount && len(list.Uploads[0].Exceptions) == expectedCount &&
+			!slices.ContainsFunc(list.Uploads[0].Exceptions, func(exception api.UndeliveredRecipient) bool { return exception.Refused }) {
+			return nil
+		}
+		return errors.Join(fmt.Errorf("%s has the uploads %+v, expected %d deferred recipients", m.login.Address, list.Uploads, expectedCount), err)
+	})
 }
 
 // buildUpload returns version 1 of a relay change. hold is in real time.

@@ -16,7 +16,7 @@ import (
 	"example.org/vostok/internal/relay/server"
 )
 
-// release is an earlier release whose data and nodes this one works with.
+// release is an earlier release whose data this one opens.
 type release struct {
 	commit string
 	// variable names its binary.
@@ -29,6 +29,7 @@ type release struct {
 var releases = []release{
 	{"7266670", "VOSTOK_PREVIOUS_BINARY", "testdata/previous-release.zip"},
 	{"dcdf494", "VOSTOK_DCDF494_BINARY", "testdata/release-dcdf494.zip"},
+	{"8252bf8", "VOSTOK_8252BF8_BINARY", "testdata/release-8252bf8.zip"},
 }
 
 func runForEachRelease(t *testing.T, test func(*testing.T, release)) {

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,7 +32,12 @@ func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
 
 // runCommand returns the standard output of the binary.
 func runCommand(t *testing.T, environment []string, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(t.Context(), executable, arguments...)
+	return runProgram(t, executable, environment, arguments...)
+}
+
+// runProgram is runCommand for the binary at path.
+func runProgram(t *testing.T, path string, environment []string, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(t.Context(), path, arguments...)
 	command.Env = append(os.Environ(), environment...)
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
@@ -70,7 +76,9 @@ func waitUntil(t *testing.T, attempt func() error) {
 type profile struct {
 	t                      *testing.T
 	directory, networkFile string
-	Fingerprint            string `json:"fingerprint"`
+	// program replaces the binary under test, unless it is empty.
+	program     string
+	Fingerprint string `json:"fingerprint"`
 }
 
 func createProfile(t *testing.T, networkFile, domain string) *profile {
@@ -81,7 +89,7 @@ func createProfile(t *testing.T, networkFile, domain string) *profile {
 }
 
 func (p *profile) run(environment []string, arguments ...string) ([]byte, error) {
-	return runCommand(p.t, environment, slices.Concat(arguments, []string{"--profile", p.directory, "--network", p.networkFile})...)
+	return runProgram(p.t, cmp.Or(p.program, executable), environment, slices.Concat(arguments, []string{"--profile", p.directory, "--network", p.networkFile})...)
 }
 
 // query runs a command that must succeed, and decodes its JSON result.

@@ -70,8 +70,8 @@ func TestUpdateWaitsForAnAccountThatTheBackupLacks(t *testing.T) {
 			_, err = relays.API().PutUpload(t.Context(), mover, upload)
 			requireNoError(t, err)
 			isDeferred := func() bool {
-				destinations := relays.GetStatus(moverRelay).Destinations
-				return len(destinations) == 1 && destinations[0].DeferredDeliveries == 1
+				list, err := relays.API().ListUploads(t.Context(), mover, false)
+				return err == nil && len(list.Uploads[0].Held) == 1 && len(list.Uploads[0].Exceptions) == 1 && !list.Uploads[0].Exceptions[0].Refused
 			}
 			relays.WaitUntil("the update is deferred", isDeferred)
 			relays.Restart(moverRelay)
