@@ -58,6 +58,11 @@ func buildLogin(relayIndex, accountIndex int) api.Credentials {
 	}
 }
 
+// buildMoverLogin returns an account that its upload creates.
+func buildMoverLogin(relayIndex, number int) api.Credentials {
+	return buildLogin(relayIndex, ownerCount+1+number)
+}
+
 func buildMailboxLogin(index int) api.Credentials {
 	return buildLogin(1+index%destinationCount, index/destinationCount)
 }
@@ -158,9 +163,12 @@ func BenchmarkBacklog(b *testing.B) {
 	}
 }
 
+// sumQueued counts an unfinished upload with all its recipients, because they enter the queue only while their relay is up.
 func sumQueued(ctx context.Context, processes *localnet.Network) (int, error) {
 	var total atomic.Int64
-	err := processes.VisitStatus(ctx, func(status server.Status) { total.Add(int64(status.QueuedDeliveries)) })
+	err := processes.VisitStatus(ctx, func(status server.Status) {
+		total.Add(max(int64(status.QueuedDeliveries), int64(status.ReleasedAnnouncements)*uploadSize))
+	})
 	return int(total.Load()), err
 }
 
@@ -218,7 +226,7 @@ func newUploadBuilder(t testing.TB) uploadBuilder {
 
 // buildUpload discards each result of drawRecipient that the mailbox would refuse
 // because it already has api.MaxKeyPacketsPerAddress in the upload.
-func (u uploadBuilder) buildUpload(version int, drawRecipient func() address.Address) api.Upload {
+func (u uploadBuilder) buildUpload(drawRecipient func() address.Address) api.Upload {
 	group := api.Group{SEIPDVersion: u.template.SEIPDVersion, Payload: randomizeTail(u.template.Payload)}
 	drawCounts := make(map[address.Address]int, uploadSize)
 	for len(group.Recipients) < uploadSize {
@@ -227,7 +235,7 @@ func (u uploadBuilder) buildUpload(version int, drawRecipient func() address.Add
 			group.Recipients = append(group.Recipients, api.TaggedRecipient{Address: recipient, KeyPacket: randomizeTail(u.template.Recipients[0].KeyPacket)})
 		}
 	}
-	return relaytest.NewUpload(uint32(version), 0, group)
+	return relaytest.NewUpload(1, 0, group)
 }
 
 func randomizeTail(packet []byte) []byte {
@@ -251,8 +259,8 @@ func sendUploads(b *testing.B, relays *network.Network, count int, drawRecipient
 		uploaders.Go(func() error {
 			client := api.NewClient(relays.NewHTTPTransport())
 			for number := int(startedCount.Add(1)); number <= count; number = int(startedCount.Add(1)) {
-				upload := builder.buildUpload(number, drawRecipient)
-				if _, err := client.PutUpload(b.Context(), buildLogin(0, number%ownerCount), upload); err != nil {
+				upload := builder.buildUpload(drawRecipient)
+				if _, err := client.PutUpload(b.Context(), buildMoverLogin(0, number), upload); err != nil {
 					return err
 				}
 			}

@@ -177,14 +177,13 @@ func (r *loadRun) offerAtRate(rate float64) (achievedRate float64, err error) {
 }
 
 func (r *loadRun) runMover(number int) (err error) {
-	upload := r.builder.buildUpload(number+1, func() address.Address {
+	upload := r.builder.buildUpload(func() address.Address {
 		return r.mailboxes[drawSkewedIndex(len(r.mailboxes))].Address
 	})
 	for _, recipient := range upload.Groups[0].Recipients {
 		r.expectedCounts[recipient.Address].Add(1)
 	}
-	holderCount := len(r.layout.holders)
-	owner := buildLogin(r.layout.holders[number%holderCount], number/holderCount%ownerCount)
+	owner := buildMoverLogin(r.layout.holders[number%len(r.layout.holders)], number)
 	transport := r.relays.NewHTTPTransport()
 	defer transport.CloseIdleConnections()
 	for range maxUploadAttempts {

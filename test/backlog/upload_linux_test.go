@@ -19,7 +19,7 @@ func TestMailboxesStoreEveryRecipientOfASkewedUpload(t *testing.T) {
 		owners[index] = address.Address(fmt.Sprintf("user%d@%s", index, mailboxtest.Domain))
 	}
 	drawCount := 0
-	upload := newUploadBuilder(t).buildUpload(1, func() address.Address {
+	upload := newUploadBuilder(t).buildUpload(func() address.Address {
 		drawCount++
 		return owners[(drawCount-1)/drawsPerOwner]
 	})
