@@ -3,6 +3,7 @@ package queue
 import (
 	"context"
 	"fmt"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -216,5 +217,30 @@ func TestLineageIsReadAgainAfterANewEpochAndOtherwiseOncePerMinute(t *testing.T)
 		f.useRemote(one, func(r *remote) { r.incarnation = 3 })
 		time.Sleep(stateLifetime)
 		requireEpoch(3, 3)
+	})
+}
+
+func TestHolderGetsOnlyThePositionsOfTheConfirmingEpochs(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.requireNoError(f.store.BeginEpoch(t.Context()))
+		f.restart()
+		f.useRemote(two, func(r *remote) { r.lacksMarks = true })
+		ticket := f.enqueueLeased("text", alice, carol, "erin@"+localDomain)
+		time.Sleep(time.Minute)
+		requirePositions := func(local api.Position) {
+			t.Helper()
+			expected := map[string]api.Position{localDomain: local, one: {Epoch: 1, Sequence: 1}, two: {}}
+			if progress, err := f.tryGetProgress(ticket); err != nil || !maps.Equal(progress.Positions, expected) {
+				t.Errorf("the positions are %v with the error %v, expected %v", progress.Positions, err, expected)
+			}
+		}
+		requirePositions(f.store.GetPosition())
+		f.requireNoError(f.store.BeginEpoch(t.Context()))
+		f.useRemote(one, func(r *remote) { r.incarnation = 2 })
+		f.enqueueLeased("later", alice)
+		time.Sleep(time.Minute)
+		requirePositions(api.Position{})
+		f.restartOnDisk(f.copyDisk())
+		requirePositions(api.Position{})
 	})
 }

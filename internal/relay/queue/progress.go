@@ -268,9 +268,10 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 		return progress, err
 	}
 	skipped, resending := message.listExceptions(&progress)
-	// Damage may have removed what an earlier run has stored in the relay's own mailboxes.
-	if progress.Positions = map[string]api.Position{q.options.Domain: {}}; ticket.Epoch == q.epoch {
-		progress.Positions[q.options.Domain] = q.options.Store.GetPosition()
+	// Damage may have removed what an earlier epoch has stored in the relay's own mailboxes.
+	progress.Positions = map[string]api.Position{q.options.Domain: {}}
+	if position := q.options.Store.GetPosition(); ticket.Epoch == q.epoch && position.Epoch == q.storeEpoch {
+		progress.Positions[q.options.Domain] = position
 	}
 	// unseen has the domains whose cursor in memory has passed exceptions that reader lacks.
 	unseen := map[string]uint64{}

@@ -124,7 +124,9 @@ type Queue struct {
 	options  Options
 	handlers map[Kind]ResultHandler
 	epoch    uint64
-	watchers watchers
+	// storeEpoch is the epoch in which the queue was created.
+	storeEpoch api.Epoch
+	watchers   watchers
 	// handlerDepth counts the running result handlers, which a checkpoint may be waiting
 	// for. Only transactions use it.
 	handlerDepth int
@@ -181,7 +183,7 @@ func newEmptyQueue(options Options) *Queue {
 	options.Slots = cmp.Or(options.Slots, NewSlots(options.Clock, options.Domain, 0))
 	newSignal := func() chan struct{} { return make(chan struct{}, 1) }
 	q := &Queue{
-		options: options, handlers: map[Kind]ResultHandler{}, epoch: rand.Uint64() | 1,
+		options: options, handlers: map[Kind]ResultHandler{}, epoch: rand.Uint64() | 1, storeEpoch: options.Store.GetPosition().Epoch,
 		wakeScheduler: newSignal(), wakeRetries: newSignal(), wakeReceipts: newSignal(),
 		wakeCheckpoint: newSignal(), hastenCheckpoint: newSignal(), pageSlot: newSignal(),
 		epochEnds: map[uint64]uint64{}, windowUsage: map[account]int64{}, destinations: map[string]*destination{},

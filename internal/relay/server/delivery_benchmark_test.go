@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/server"
@@ -42,6 +43,7 @@ func buildMeshUpload(source *rand.ChaCha8, domain string) envelope.Envelope {
 		for isDrawn := random.Float64() < meshDomainShare; isDrawn; isDrawn = random.IntN(3) == 0 {
 			message.Recipients = append(message.Recipients, address.Address(fmt.Sprintf("user%d@relay%d.test", random.IntN(meshAccountCount), relay+1)))
 			message.KeyPackets = append(message.KeyPackets, buildMeshPacket(source, 1, 6, 83))
+			message.DeliveryIDs = append(message.DeliveryIDs, api.DeliveryID(message.KeyPackets[len(message.KeyPackets)-1][7:]))
 		}
 	}
 	return message
