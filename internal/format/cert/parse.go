@@ -53,6 +53,7 @@ type parser struct {
 	subject pgppacket.Packet
 	// pendingSubkey collects signatures while subject is a supported subkey.
 	pendingSubkey subkey
+	userIDs       userIDCandidates
 }
 
 func (p *parser) parse(data []byte) (*Certificate, error) {
@@ -85,6 +86,9 @@ func (p *parser) readPackets(data []byte) error {
 		}
 	}
 	p.setSubject(pgppacket.Packet{})
+	if best := p.userIDs.selectBest(); best != nil {
+		p.parts.addCertification(best.text, best.certification)
+	}
 	if p.parts.direct == nil && p.parts.certification == nil && p.parts.revocation == nil && len(p.parts.subkeys) == 0 {
 		return errors.New("no valid self-signature")
 	}
@@ -173,9 +177,13 @@ func (p *parser) readSignature(encoded pgppacket.Packet) error {
 		if !p.verify || primary.VerifyRevocationSignature(parsed) == nil {
 			p.parts.revocation = selectStricter(p.parts.revocation, candidate)
 		}
-	case packet.SigTypeGenericCert, packet.SigTypePersonaCert, packet.SigTypeCasualCert, packet.SigTypePositiveCert:
+	case packet.SigTypeGenericCert, packet.SigTypePersonaCert, packet.SigTypeCasualCert, packet.SigTypePositiveCert, packet.SigTypeCertificationRevocation:
 		if p.subject.Tag == pgppacket.TagUserID && (!p.verify || primary.VerifyUserIdSignature(string(p.subject.Body), primary, parsed) == nil) {
-			p.parts.addCertification(p.subject.Body, candidate)
+			if userID := p.userIDs.getCandidate(p.subject.Body); parsed.SigType == packet.SigTypeCertificationRevocation {
+				userID.revocation = selectNewer(userID.revocation, candidate)
+			} else {
+				userID.certification = selectNewer(userID.certification, candidate)
+			}
 		}
 	case packet.SigTypeSubkeyBinding:
 		if key := p.pendingSubkey.key; key != nil && (!p.verify || primary.VerifyKeySignature(key, parsed) == nil) {

@@ -11,9 +11,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/format/cert"
-	"example.org/vostok/internal/format/pgppacket"
 	"example.org/vostok/internal/parallel"
 )
 
@@ -27,7 +24,7 @@ const (
 
 // CardError describes a card that Parse left out.
 type CardError struct {
-	// Line is the line of the card's BEGIN:VCARD, starting at 1.
+	// Line is the line of the card's BEGIN:VCARD or armor, starting at 1.
 	Line int
 	// Name is the card's display name, if it has one.
 	Name string
@@ -44,8 +41,8 @@ func (e *CardError) Error() string {
 func (e *CardError) Unwrap() error { return e.Err }
 
 // Parse reads all cards of a file, in order. It accepts a byte-order mark, any
-// line ends, folded lines and the encodings of version 2.1. A file that holds one
-// OpenPGP key or revocation instead counts as one card. Each unusable card yields a *[CardError] in
+// line ends, folded lines and the encodings of version 2.1. In a file of OpenPGP
+// keys or revocations instead, each counts as one card. Each unusable card yields a *[CardError] in
 // cardErrors and blocks no other. err is set only if the file as a whole cannot
 // be read, exceeds a limit or holds no card.
 func Parse(reader io.Reader) (cards []Card, cardErrors []error, err error) {
@@ -60,20 +57,26 @@ func Parse(reader io.Reader) (cards []Card, cardErrors []error, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(entries) == 0 {
-		card, err := parseKeyFile(text)
-		if err != nil {
+	isKeyFile := len(entries) == 0
+	if isKeyFile {
+		if entries, err = splitKeys(text); err != nil {
 			return nil, nil, err
 		}
-		return []Card{card}, nil, nil
 	}
 	parallel.ForEach(len(entries), func(index int) {
-		if entry := &entries[index]; entry.isComplete {
+		switch entry := &entries[index]; {
+		case entry.err != nil:
+		case isKeyFile:
+			entry.card, entry.err = parseKeyEntry(entry.text)
+		case entry.isComplete:
 			entry.card, entry.err = parseCard(entry.text)
-		} else {
+		default:
 			entry.err = errors.New("END:VCARD is missing")
 		}
 	})
+	if isKeyFile && len(entries) == 1 && entries[0].err != nil {
+		return nil, nil, entries[0].err
+	}
 	for _, entry := range entries {
 		if entry.err != nil {
 			cardErrors = append(cardErrors, &CardError{Line: entry.line, Name: entry.card.Name, Err: entry.err})
@@ -86,7 +89,7 @@ func Parse(reader io.Reader) (cards []Card, cardErrors []error, err error) {
 
 type fileEntry struct {
 	line int
-	// text is the card with unfolded lines.
+	// text is the card with unfolded lines, or a binary key.
 	text                    []byte
 	isComplete, isVersion21 bool
 
@@ -173,40 +176,4 @@ func nameBareParameters(head []byte) []byte {
 		}
 	}
 	return bytes.Join(parameters, []byte(";"))
-}
-
-// parseKeyFile reads what "gpg --export" and "gpg --gen-revoke" write. The User ID
-// supplies the name and the address.
-func parseKeyFile(data []byte) (card Card, err error) {
-	// GnuPG puts a colon before the armor of the revocations that it saves.
-	if start := bytes.Index(data, []byte(armorPrefix)); start >= 0 {
-		if bytes.Count(data, []byte(armorPrefix)) > 1 {
-			return card, errors.New("file has several OpenPGP blocks, expected one key per file")
-		}
-		if data, err = decodeArmor(data[start:]); err != nil {
-			return card, fmt.Errorf("invalid armor: %w", err)
-		}
-	} else if first, _, err := pgppacket.Cut(data); err != nil || (first.Tag != pgppacket.TagPublicKey && first.Tag != pgppacket.TagSignature) {
-		return card, errors.New("file is not a vCard or an OpenPGP key: it has no BEGIN:VCARD line")
-	}
-	if revocation, isRevocation := cert.ParseRevocation(data); isRevocation {
-		return Card{Revocation: &revocation}, nil
-	}
-	if card.Certificate, err = parseCertificate(data); err != nil {
-		return card, err
-	}
-	card.Name, card.Address, err = parseUserID(card.Certificate.UserID())
-	if err != nil && len(card.Certificate.RelayList().Addresses) == 0 {
-		return card, fmt.Errorf("the key has no relay list and its User ID has no address: %w", err)
-	}
-	return card, nil
-}
-
-func parseUserID(userID string) (string, address.Address, error) {
-	name, email, hasName := strings.Cut(userID, "<")
-	if !hasName {
-		name, email = "", name
-	}
-	parsed, err := address.Parse(strings.TrimSuffix(strings.TrimSpace(email), ">"))
-	return sanitizeName(name), parsed, err
 }

@@ -1,0 +1,64 @@
+package interop
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/vcard"
+)
+
+func requireKeyAddresses(t *testing.T, file []byte, expected ...address.Address) {
+	t.Helper()
+	cards, cardErrors, err := vcard.Parse(bytes.NewReader(file))
+	var addresses []address.Address
+	for _, card := range cards {
+		addresses = append(addresses, card.Address)
+	}
+	if err != nil || len(cardErrors) > 0 || !slices.Equal(addresses, expected) {
+		t.Errorf("the file has the addresses %v and the errors %v, %v, expected %v", addresses, cardErrors, err, expected)
+	}
+}
+
+func TestAddressOfAGnuPGKeyIsThatOfItsBestUserID(t *testing.T) {
+	t.Parallel()
+	user, year := newGnuPGUser(t, api.Credentials{Address: "first@a.test"}, "future-default"), 2040
+	for _, step := range []struct {
+		command, userID string
+		expected        address.Address
+	}{
+		{"--quick-add-uid", "second@a.test", "second@a.test"},
+		{"--quick-add-uid", "Only A Name", "second@a.test"},
+		{"--quick-revoke-uid", "second@a.test", "first@a.test"},
+		{"--quick-set-primary-uid", "first@a.test", "first@a.test"},
+		{"--quick-add-uid", "third@a.test", "first@a.test"},
+		{"--quick-revoke-uid", "first@a.test", "third@a.test"},
+	} {
+		fakedTime := fmt.Sprintf("--faked-system-time=%d0101T000000", year)
+		year++
+		user.runCommand(nil, fakedTime, step.command, "first@a.test", step.userID)
+		key, _ := user.runCommand(nil, fakedTime, "--export")
+		requireKeyAddresses(t, key, step.expected)
+	}
+}
+
+func TestEveryKeyOfAGnuPGExportIsRead(t *testing.T) {
+	t.Parallel()
+	user := newGnuPGUser(t, api.Credentials{Address: "first@a.test"}, "future-default")
+	user.runCommand(nil, "--passphrase", "", "--quick-generate-key", "second@a.test", "future-default")
+	exportKeys := func(arguments ...string) []byte {
+		output, _ := user.runCommand(nil, append([]string{"--export"}, arguments...)...)
+		return output
+	}
+	first, second := exportKeys("--armor", "first@a.test"), exportKeys("--armor", "second@a.test")
+	for _, file := range [][]byte{exportKeys(), exportKeys("--armor"), slices.Concat(first, second)} {
+		requireKeyAddresses(t, file, "first@a.test", "second@a.test")
+	}
+	cards, cardErrors, err := vcard.Parse(bytes.NewReader(slices.Concat(first[:100], []byte("\n"), second)))
+	if err != nil || len(cards) != 1 || len(cardErrors) != 1 {
+		t.Errorf("a file with a truncated key has %d cards and the errors %v, %v, expected one of each", len(cards), cardErrors, err)
+	}
+}
