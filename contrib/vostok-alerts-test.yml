@@ -197,3 +197,15 @@ tests:
           - exp_labels: {job: vostok, instance: a, severity: warning}
             exp_annotations:
               summary: The new address of a forward refuses mail. See vostok relay account list --problems.
+  - interval: 1m
+    input_series:
+      - {series: 'vostok_overloaded{job="vostok",instance="a"}', values: '0+0x10 1+0x30'}
+    alert_rule_test:
+      - alertname: VostokOverloaded
+        eval_time: 5m
+      - alertname: VostokOverloaded
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: vostok, instance: a, severity: warning}
+            exp_annotations:
+              summary: The relay has turned users away at its limit of connections. See vostok relay status.

@@ -68,6 +68,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Updates have waited for another relay for 25 minutes. See vostok relay domain list.
+      - alert: VostokOverloaded
+        expr: vostok_overloaded == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The relay has turned users away at its limit of connections. See vostok relay status.
       - alert: VostokForwardRefused
         expr: increase(vostok_forward_refusals_total[1d]) > 0
         for: 1m

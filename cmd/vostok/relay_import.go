@@ -45,6 +45,9 @@ relay, to copy the last changes.`,
 			if err == nil {
 				err = c.app.printResult(summary, func(w io.Writer) { printImportSummary(w, summary) })
 			}
+			if err == nil && c.app.networkFile == "" {
+				c.warnOfCAARecords(command)
+			}
 			if err == nil && summary.ProblemCount > 0 {
 				return addHint(fmt.Errorf("the import had %d problems", summary.ProblemCount), "everything else is imported; repair them and run it again, or go on without")
 			}
@@ -53,6 +56,18 @@ relay, to copy the last changes.`,
 	}
 	command.Flags().StringVar(&options.DKIMKeyFile, "dkim-key", stockDKIMKeyFile, "the stock relay's DKIM key, a `FILE` named SELECTOR.private; empty keeps the new key")
 	return command
+}
+
+// warnOfCAARecords runs at each import, the first of which precedes the stop of the stock relay.
+func (c *relayCommands) warnOfCAARecords(command *cobra.Command) {
+	config, err := server.LoadConfig(c.directory)
+	if err == nil {
+		err = config.CheckCAA(command.Context())
+	}
+	if err != nil {
+		fmt.Fprintf(command.ErrOrStderr(), "warning: %s\nBefore you stop the stock relay, give the domain a CAA record without 'accounturi', or none, and wait for its TTL.\n",
+			terminal.EscapeLine(err.Error()))
+	}
 }
 
 func printImportSummary(w io.Writer, summary server.ImportSummary) {

@@ -136,6 +136,7 @@ func (c *relayCommands) printSetup(config server.Config) error {
 		fmt.Fprintf(w, "\n2. Start the relay: vostok relay run --dir %s\n", config.Directory)
 		if config.TLS.ACMEDirectory != "" {
 			fmt.Fprintln(w, "   It then gets its certificate from Let's Encrypt, and accepts their terms of service.")
+			fmt.Fprintln(w, "   If the domain has CAA records, one must name letsencrypt.org without an 'accounturi'.")
 		}
 		fmt.Fprintf(w, "3. Verify the set-up: vostok relay check --dir %s\n", config.Directory)
 		if len(config.Records.SuggestedRelays) == 0 {

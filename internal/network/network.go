@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -180,6 +181,19 @@ func (n *Network) HasAddress(ctx context.Context, domain string, remote net.Addr
 		host, _, _ := net.SplitHostPort(endpoint.HostPort)
 		return host == remoteHost
 	})
+}
+
+// ProbeAddress opens and closes a connection to a service of domain at ip, an address for which
+// HasAddress is true. On a local network it connects to domain.
+func (n *Network) ProbeAddress(ctx context.Context, domain string, service Service, ip netip.Addr) error {
+	if !n.IsLocal() {
+		domain = "[" + ip.Unmap().String() + "]"
+	}
+	connection, err := n.Dial(ctx, domain, service)
+	if err == nil {
+		connection.Close()
+	}
+	return err
 }
 
 // TLSConfig returns a new client configuration that verifies serverName

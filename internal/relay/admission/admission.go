@@ -35,6 +35,8 @@ type Limits struct {
 	Connections int
 	// RecipientsPerHour bounds the mail and the updates that one account sends.
 	RecipientsPerHour int
+	// GetFreeDiskBytes, unless nil, bounds the capacity that the relay advertises.
+	GetFreeDiskBytes func() uint64
 
 	// The remaining limits apply to each client outside ExemptNetworks.
 	ConnectionsPerClient int
@@ -65,6 +67,8 @@ type Gate struct {
 	connections   connectionTable
 
 	refusedConnections, refusedLogins, refusedSignUps atomic.Uint64
+	// overloadedAt is when the limit on connections last affected a client, or nil.
+	overloadedAt atomic.Pointer[time.Time]
 }
 
 // New returns a Gate for the accounts in database. memory may be nil.
@@ -85,7 +89,7 @@ func New(database *store.Store, timeSource *clock.Clock, memory *budget.Budget, 
 		signUps:       ratelimit.New[budget.Owner](timeSource, limits.SignUpsPerHour, time.Hour),
 		failedLogins:  ratelimit.New[budget.Owner](timeSource, limits.FailedLoginsPerHour, time.Hour),
 	}
-	gate.connections.initialize(limits.Connections)
+	gate.connections.initialize(limits.Connections, func() { gate.overloadedAt.Store(new(timeSource.Now())) })
 	return gate
 }
 
@@ -168,9 +172,13 @@ const MaxRequestWait = 8 * time.Second
 type Stats struct {
 	Connections                                       uint64
 	RefusedConnections, RefusedLogins, RefusedSignUps uint64
+	ConnectionLimit, EvictedConnections               uint64
+	// IsOverloaded is true if ConnectionLimit has closed or refused a connection within overloadPeriod.
+	IsOverloaded bool
 }
 
 // GetStats returns the current counts.
 func (g *Gate) GetStats() Stats {
-	return Stats{uint64(g.connections.getCount()), g.refusedConnections.Load(), g.refusedLogins.Load(), g.refusedSignUps.Load()}
+	return Stats{uint64(g.connections.getCount()), g.refusedConnections.Load(), g.refusedLogins.Load(), g.refusedSignUps.Load(),
+		uint64(g.limits.Connections), evictionCount.Get(), g.isOverloaded()}
 }

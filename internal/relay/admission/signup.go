@@ -41,7 +41,7 @@ var errInvalidInvitation = fmt.Errorf("%w without a valid invitation", account.E
 type Capacity struct {
 	Shutdown shutdown.State
 	SignUp   SignUpMode
-	// FreeAccounts is the number of accounts that anyone can still create.
+	// FreeAccounts is the number of further accounts that the relay can serve. It is 0 unless anyone can create one.
 	FreeAccounts uint64
 	isFull       bool
 }
@@ -60,7 +60,7 @@ func (g *Gate) GetCapacity(ctx context.Context) (capacity Capacity, err error) {
 		activeCount, err := account.Count(reader, account.Active)
 		freeCount := max(int64(g.limits.Accounts)-int64(activeCount), 0)
 		if capacity.isFull = freeCount == 0; capacity.SignUp == SignUpOpen {
-			capacity.FreeAccounts = uint64(freeCount)
+			capacity.FreeAccounts = min(uint64(freeCount), g.estimateFreeAccounts(activeCount))
 		}
 		return err
 	})

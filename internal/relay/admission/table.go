@@ -33,6 +33,8 @@ type connectionTable struct {
 	sequence     uint64
 	// idle has the connections whose closing costs a client only a handshake, oldest first.
 	idle list.List
+	// onOverload is called when the limit closes or refuses a connection that is in use.
+	onOverload func()
 }
 
 // connectionGroup has the connections of one owner, oldest first.
@@ -53,7 +55,8 @@ func compareRanks(first, second groupRank) int {
 	return cmp.Or(cmp.Compare(second.count, first.count), cmp.Compare(first.sequence, second.sequence))
 }
 
-func (t *connectionTable) initialize(limit int) {
+func (t *connectionTable) initialize(limit int, onOverload func()) {
+	t.onOverload = onOverload
 	t.limit, t.groups, t.clientCounts = limit, map[budget.Owner]*connectionGroup{}, map[budget.Owner]int{}
 	for class := range t.ranked {
 		t.ranked[class] = btreemap.New[groupRank, *connectionGroup](groupTreeDegree, compareRanks)
@@ -76,6 +79,9 @@ func (t *connectionTable) add(added *connection, clientLimit int) (evicted *conn
 		return nil, fmt.Sprintf("your IP address is at its limit of %d connections; try again later", clientLimit)
 	}
 	if t.counts[budget.Stranger]+t.counts[budget.Established] >= t.limit {
+		if t.idle.Len() == 0 {
+			t.onOverload()
+		}
 		if evicted = t.selectEvicted(client); evicted == nil {
 			return nil, fmt.Sprintf("the relay is at its limit of %d connections; try again later", t.limit)
 		}

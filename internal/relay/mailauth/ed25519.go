@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/hkdf"
-	"crypto/rsa"
 	"crypto/sha256"
 	"encoding/base64"
 	"sync/atomic"
@@ -19,10 +18,10 @@ const (
 	recordCheckTimeout  = 2 * time.Second
 )
 
-// deriveEd25519Signer derives the key from the RSA key, so that a relay has one key
+// deriveEd25519Signer derives the key from the secret of the first key, so that a relay has one key
 // file to back up and to share between its nodes.
-func (s *Signer) deriveEd25519Signer(key *rsa.PrivateKey) (*Signer, error) {
-	seed, err := hkdf.Key(sha256.New, key.D.Bytes(), nil, ed25519KeyContext, ed25519.SeedSize)
+func (s *Signer) deriveEd25519Signer(secret []byte) (*Signer, error) {
+	seed, err := hkdf.Key(sha256.New, secret, nil, ed25519KeyContext, ed25519.SeedSize)
 	if err != nil {
 		return nil, err
 	}

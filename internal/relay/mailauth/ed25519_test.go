@@ -3,6 +3,9 @@ package mailauth
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"net"
 	"strings"
@@ -60,6 +63,24 @@ func TestEd25519IsUsedOnlyWhileItsRecordIsPublished(t *testing.T) {
 		publish(other.GetEd25519Signer())
 		expectAlgorithms("rsa", "rsa", "rsa")
 	})
+}
+
+func TestEd25519KeyFileSignsAndQuotesInItsRecordAreIgnored(t *testing.T) {
+	encoded, err := x509.MarshalPKCS8PrivateKey(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
+	signer, signerErr := NewSigner("origin.test", DefaultSelector, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}))
+	if err := errors.Join(err, signerErr); err != nil {
+		t.Fatal(err)
+	}
+	for _, signer := range []*Signer{signer, signer.GetEd25519Signer(), generateSigner(t)} {
+		_, record := signer.GetRecord()
+		signature, err := signer.Sign([]byte(shortMessage))
+		for _, published := range []string{record, record[:40] + `" "` + record[40:], `"` + record + `"`} {
+			lookupTXT := func(context.Context, string) ([]string, error) { return []string{published}, nil }
+			if err := errors.Join(err, Verify(t.Context(), []byte(signature+shortMessage), "origin.test", lookupTXT)); err != nil {
+				t.Errorf("with the record %s: %v", published, err)
+			}
+		}
+	}
 }
 
 func BenchmarkSignByAlgorithm(b *testing.B) {

@@ -7,6 +7,8 @@ package mailauth
 
 import (
 	"bytes"
+	"crypto"
+	"crypto/ed25519"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/rsa"
@@ -17,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"github.com/emersion/go-msgauth/dkim"
 
@@ -30,6 +33,17 @@ const DefaultSelector = "vostok"
 const keyBits = 2048
 
 var signatureCount = counter.New("dkim_signatures", "DKIM signatures that the relay has made.")
+
+// selectorPattern leaves room in a DNS label for ed25519SelectorSuffix.
+var selectorPattern = regexp.MustCompile(`^([A-Za-z0-9_][A-Za-z0-9_-]{0,62}\.)*[A-Za-z0-9_][A-Za-z0-9_-]{0,54}$`)
+
+// CheckSelector returns an error unless selector can start a DNS name (RFC 6376 section 3.1).
+func CheckSelector(selector string) error {
+	if !selectorPattern.MatchString(selector) {
+		return fmt.Errorf("%q is no DKIM selector, expected labels of up to 55 letters, digits, '-' and '_', with dots between them", selector)
+	}
+	return nil
+}
 
 // GenerateKey returns a new signing key as a PEM-encoded PKCS #8 block.
 func GenerateKey() ([]byte, error) {
@@ -54,7 +68,7 @@ type Signer struct {
 	ed25519 *Signer
 }
 
-// NewSigner returns a Signer for keyPEM, an RSA key as GenerateKey returns it.
+// NewSigner returns a Signer for keyPEM, an RSA or Ed25519 key in PKCS #8.
 func NewSigner(domain, selector string, keyPEM []byte) (*Signer, error) {
 	block, _ := pem.Decode(keyPEM)
 	if block == nil {
@@ -64,18 +78,23 @@ func NewSigner(domain, selector string, keyPEM []byte) (*Signer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("parse DKIM key as PKCS #8: %w", err)
 	}
-	key, isRSA := parsed.(*rsa.PrivateKey)
-	if !isRSA {
-		return nil, fmt.Errorf("DKIM key has type %T, expected an RSA key", parsed)
+	signer := &Signer{}
+	var secret []byte
+	switch key := parsed.(type) {
+	case *rsa.PrivateKey:
+		signer.keyType, secret = "rsa", key.D.Bytes()
+		if signer.publicKey, err = x509.MarshalPKIXPublicKey(&key.PublicKey); err != nil {
+			return nil, fmt.Errorf("encode DKIM public key: %w", err)
+		}
+	case ed25519.PrivateKey:
+		signer.keyType, secret, signer.publicKey = "ed25519", key.Seed(), key.Public().(ed25519.PublicKey)
+	default:
+		return nil, fmt.Errorf("DKIM key has type %T, expected an RSA or Ed25519 key", parsed)
 	}
-	publicKey, err := x509.MarshalPKIXPublicKey(&key.PublicKey)
-	if err != nil {
-		return nil, fmt.Errorf("encode DKIM public key: %w", err)
-	}
-	signer := &Signer{keyType: "rsa", publicKey: publicKey, options: dkim.SignOptions{
+	signer.options = dkim.SignOptions{
 		Domain:                 domain,
 		Selector:               selector,
-		Signer:                 key,
+		Signer:                 parsed.(crypto.Signer),
 		HeaderCanonicalization: dkim.CanonicalizationRelaxed,
 		BodyCanonicalization:   dkim.CanonicalizationSimple,
 		// From is listed twice, so that adding a second From field
@@ -84,11 +103,11 @@ func NewSigner(domain, selector string, keyPEM []byte) (*Signer, error) {
 			"From", "From", "To", "Subject", "Date", "Message-ID",
 			"MIME-Version", "Content-Type", "Autocrypt",
 		},
-	}}
-	if signer.issuerKey, err = hkdf.Key(sha256.New, key.D.Bytes(), nil, "vostok issued credentials", sha256.Size); err != nil {
+	}
+	if signer.issuerKey, err = hkdf.Key(sha256.New, secret, nil, "vostok issued credentials", sha256.Size); err != nil {
 		return nil, err
 	}
-	signer.ed25519, err = signer.deriveEd25519Signer(key)
+	signer.ed25519, err = signer.deriveEd25519Signer(secret)
 	return signer, err
 }
 

@@ -136,7 +136,8 @@ func lookupKey(ctx context.Context, name string, lookupTXT LookupTXT) (tagList, 
 		return nil, ErrKeyUnavailable
 	}
 	for _, record := range records {
-		key, err := parseTags(record)
+		// An operator who pastes a zone file's strings into a form publishes their quotes too.
+		key, err := parseTags(strings.ReplaceAll(record, `"`, ""))
 		if err == nil && key["p"] != "" && (key["v"] == "" || key["v"] == "DKIM1") &&
 			(key["h"] == "" || key.hasListItem("h", "sha256")) &&
 			(key["s"] == "" || key.hasListItem("s", "*") || key.hasListItem("s", "email")) {

@@ -53,7 +53,7 @@ func Check(ctx context.Context, config Config, relays *network.Network) []Findin
 	for _, service := range network.Services() {
 		checks = append(checks, func(ctx context.Context) Finding { return c.checkService(ctx, service) })
 	}
-	checks = append(checks, c.checkOutboundSMTP, c.checkRecordRelays)
+	checks = append(checks, c.checkInbound, c.checkOutboundSMTP, c.checkRecordRelays)
 	return runChecks(ctx, checks)
 }
 
@@ -159,12 +159,8 @@ func (c checker) listKnownRelays(ctx context.Context) []string {
 // checkOutboundSMTP connects to the SMTP port of the known relays, and sends nothing.
 func (c checker) checkOutboundSMTP(ctx context.Context) Finding {
 	const check = "outbound"
-	var probes []func(context.Context) Finding
-	for _, domain := range c.listKnownRelays(ctx) {
-		if domain == c.config.Domain {
-			continue
-		}
-		probes = append(probes, func(ctx context.Context) Finding {
+	return c.askKnownRelays(ctx, Finding{check, SeverityWarning, "outbound port 25 is untested, because no other known relay answers"},
+		func(ctx context.Context, domain string) Finding {
 			if _, err := fetchInfo(ctx, c.network, domain); err != nil {
 				return Finding{} // A relay that is down shows nothing about this machine.
 			}
@@ -175,14 +171,6 @@ func (c checker) checkOutboundSMTP(ctx context.Context) Finding {
 			connection.Close()
 			return Finding{check, SeverityOK, domain + " accepts an SMTP connection"}
 		})
-	}
-	result := Finding{check, SeverityWarning, "outbound port 25 is untested, because no other known relay answers"}
-	for _, finding := range runChecks(ctx, probes) {
-		if finding.Severity != "" && result.Severity != SeverityOK {
-			result = finding
-		}
-	}
-	return result
 }
 
 func (c checker) checkRecordRelays(ctx context.Context) Finding {

@@ -67,3 +67,40 @@ func TestCheckWarnsOfTooFewRecordRelays(t *testing.T) {
 		t.Errorf("findings are %v, expected a warning about the record relays", findings)
 	}
 }
+
+func TestCheckFindsAFirewallThatBlocksOnlyOtherHosts(t *testing.T) {
+	t.Parallel()
+	var filtered *network.Network
+	relays := relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(_ int, options *server.Options) {
+		if filtered != nil {
+			options.Network = filtered
+		}
+	}})
+	file, err := network.ReadFile(relays.NetworkFile())
+	requireNoError(t, err)
+	file.Relays[0].SMTPPort, file.Relays[0].IMAPPort = 0, 0
+	filtered, err = network.FromFile(file)
+	requireNoError(t, err)
+	relays.Restart(1)
+	findings := server.Check(t.Context(), relays.Config(0), relays.Network())
+	if !slices.ContainsFunc(findings, func(finding server.Finding) bool {
+		return finding.Severity == server.SeverityError && strings.Contains(finding.Message, "relay2.test cannot connect to smtp, imap;")
+	}) {
+		t.Errorf("findings are %v, expected an error about the two blocked ports", findings)
+	}
+}
+
+func TestInitRefusesAnIPAddressAndAMalformedSelector(t *testing.T) {
+	t.Parallel()
+	for _, domain := range []string{"127.0.0.1", "[192.0.2.1]", "https://192.0.2.1/", "192.0.2.1.", "3232235777", "2001:db8::1"} {
+		if _, err := server.Init(t.TempDir(), server.InitOptions{Domain: domain}); err == nil {
+			t.Errorf("Init accepted the domain %q", domain)
+		}
+	}
+	for _, selector := range []string{"", "vostok.", ".vostok", "a..b", "a b", strings.Repeat("a", 56)} {
+		_, err := server.Init(t.TempDir(), server.InitOptions{Domain: "a.test", Configure: func(config *server.Config) { config.DKIM.Selector = selector }})
+		if err == nil || !strings.Contains(err.Error(), "dkim.selector") {
+			t.Errorf("Init with the selector %q returned %v, expected an error about dkim.selector", selector, err)
+		}
+	}
+}

@@ -230,7 +230,7 @@ func (c *Config) validate() error {
 		checkListenAddress("listen.imap", c.Listen.IMAP),
 		checkListenAddress("listen.https", c.Listen.HTTPS),
 		c.TLS.validate(),
-		checkNotEmpty("dkim.selector", c.DKIM.Selector),
+		checkSelector(c.DKIM.Selector),
 		checkNotEmpty("dkim.key_file", c.DKIM.KeyFile),
 		checkDuration("federation.batch_delay", c.Federation.BatchDelay),
 		checkDuration("retention.drain", c.Retention.Drain),
@@ -272,6 +272,13 @@ func checkDuration(option string, value Duration) error {
 	const minDuration = Duration(100 * time.Millisecond)
 	if value < minDuration {
 		return fmt.Errorf(`%s is %v, expected at least %v, written as text such as "90s" or "30d"`, option, value, minDuration)
+	}
+	return nil
+}
+
+func checkSelector(selector string) error {
+	if err := mailauth.CheckSelector(selector); err != nil {
+		return fmt.Errorf("dkim.selector: %w", err)
 	}
 	return nil
 }

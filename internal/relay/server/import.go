@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 
 	"example.org/vostok/internal/atomicfile"
@@ -110,12 +109,10 @@ func Import(ctx context.Context, directory string, options ImportOptions) (summa
 	return summary, err
 }
 
-var selectorPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]*$`)
-
 // readForeignDKIMKey returns the key as PKCS #8. OpenDKIM and older OpenSSL write PKCS #1.
 func readForeignDKIMKey(domain, path string) (selector string, keyPEM []byte, err error) {
 	selector, hasSuffix := strings.CutSuffix(filepath.Base(path), ".private")
-	if !hasSuffix || !selectorPattern.MatchString(selector) {
+	if !hasSuffix || mailauth.CheckSelector(selector) != nil {
 		return "", nil, fmt.Errorf("DKIM key file is named %q, expected SELECTOR.private", filepath.Base(path))
 	}
 	if keyPEM, err = os.ReadFile(path); err != nil {

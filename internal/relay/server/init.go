@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -40,6 +41,9 @@ func Init(directory string, options InitOptions) (Config, error) {
 	if err := config.validate(); err != nil {
 		return Config{}, err
 	}
+	if err := checkDomainIsName(config.Domain); err != nil {
+		return Config{}, err
+	}
 	if err := checkHoldsNoRelay(directory); err != nil {
 		return Config{}, err
 	}
@@ -73,6 +77,14 @@ func Init(directory string, options InitOptions) (Config, error) {
 		}
 	}
 	return config, nil
+}
+
+// checkDomainIsName refuses an IP address in any notation. No top-level domain is numeric (RFC 3696 section 2).
+func checkDomainIsName(domain string) error {
+	if lastLabel := domain[strings.LastIndex(domain, ".")+1:]; strings.Trim(lastLabel, "0123456789]") == "" {
+		return fmt.Errorf("domain is the IP address %s, expected a DNS name: a relay needs one for its certificate and its DKIM record", domain)
+	}
+	return nil
 }
 
 func checkHoldsNoRelay(directory string) error {

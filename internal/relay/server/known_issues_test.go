@@ -4,11 +4,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"testing"
 
 	"example.org/vostok/internal/knownissue"
-	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
@@ -48,25 +46,6 @@ func TestKnownIssueRestoreWithoutItsRecordLowersUIDs(t *testing.T) {
 	restore(t.TempDir())
 	after := relays.GetLastCursor(alice)
 	knownissue.ExpectFailure(t, after.UID >= before.UID, "the cursor went from %+v to %+v", before, after)
-}
-
-func TestKnownIssueCheckMissesAFirewallForOtherHosts(t *testing.T) {
-	t.Parallel()
-	var filtered *network.Network
-	relays := relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(_ int, options *server.Options) {
-		if filtered != nil {
-			options.Network = filtered
-		}
-	}})
-	file, err := network.ReadFile(relays.NetworkFile())
-	requireNoError(t, err)
-	file.Relays[0].SMTPPort, file.Relays[0].HTTPSPort = 0, 0
-	filtered, err = network.FromFile(file)
-	requireNoError(t, err)
-	relays.Restart(1)
-	findings := server.Check(t.Context(), relays.Config(0), relays.Network())
-	hasError := slices.ContainsFunc(findings, func(finding server.Finding) bool { return finding.Severity == server.SeverityError })
-	knownissue.ExpectFailure(t, hasError, "no other relay can connect, but no check has failed")
 }
 
 func TestKnownIssueCopyFromBeforeTheGrowthServesAlone(t *testing.T) {

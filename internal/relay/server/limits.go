@@ -97,6 +97,7 @@ func (s *Server) buildAdmissionServices(set *services) {
 		descriptorLimit = min(descriptorLimit, math.MaxInt32/NodeCount) * NodeCount
 	}
 	limits.Connections = min(limits.Connections, computeConnectionLimit(memoryBytes-bufferBytes, descriptorLimit))
+	limits.GetFreeDiskBytes = s.getFreeDiskBytes
 	s.options.Logger.Debug("limits", "memory_bytes", memoryBytes, "buffer_bytes", bufferBytes, "connections", limits.Connections)
 	set.memory = budget.New(bufferBytes)
 	set.gate = admission.New(s.store, s.options.Clock, set.memory, limits)

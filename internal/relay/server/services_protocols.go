@@ -87,6 +87,7 @@ func (s *Server) buildAPIHandler(set *services) *httpd.Handler {
 		}),
 		Store: s.store, Mailboxes: set.mailboxes, Gate: set.gate, Clock: s.options.Clock,
 	}.ListRoutes()...)
+	set.routes = append(set.routes, httpd.ReachabilityAPI{Network: s.options.Network}.ListRoutes()...)
 	return httpd.New(httpd.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Routes: set.routes,
 		Memory: set.memory, Clock: s.options.Clock, Logger: s.options.Logger,

@@ -64,6 +64,12 @@ type Status struct {
 	Destinations []DestinationStatus `json:"destinations"`
 
 	Connections uint64 `json:"connections"`
+	// ConnectionLimit is the most connections that the relay keeps open.
+	ConnectionLimit uint64 `json:"connection_limit"`
+	// EvictedConnections were closed to make room for others, since the process started.
+	EvictedConnections uint64 `json:"evicted_connections"`
+	// IsOverloaded is true if ConnectionLimit has turned a client away within the last day.
+	IsOverloaded bool `json:"is_overloaded,omitempty"`
 	// The refusals by a limit, since the relay started.
 	RefusedConnections uint64 `json:"refused_connections"`
 	RefusedLogins      uint64 `json:"refused_logins"`
@@ -138,14 +144,19 @@ func (s *Server) readNodeStatus(status *Status) {
 		status.CertificateProblem = err.Error()
 	}
 	// Both figures are zero if they cannot be read, which raises their alerts.
-	usage, _ := cmp.Or(s.options.FS, vfs.Default).GetDiskUsage(s.config.Directory)
-	status.FreeDiskBytes, status.LastBackupAt = usage.AvailBytes, time.Time{}
+	status.FreeDiskBytes, status.LastBackupAt = s.getFreeDiskBytes(), time.Time{}
 	if marker, err := os.Stat(s.config.resolvePath(lastBackupFileName)); err == nil {
 		status.LastBackupAt = marker.ModTime()
 	}
 	if node := s.node.Load(); node != nil {
 		status.Cluster = new(node.GetStatus())
 	}
+}
+
+// getFreeDiskBytes returns 0 if the figure cannot be read.
+func (s *Server) getFreeDiskBytes() uint64 {
+	usage, _ := cmp.Or(s.options.FS, vfs.Default).GetDiskUsage(s.config.Directory)
+	return usage.AvailBytes
 }
 
 var getVersion = sync.OnceValue(func() string {
@@ -188,6 +199,7 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 
 	clients := set.gate.GetStats()
 	status.Connections, status.RefusedConnections = clients.Connections, clients.RefusedConnections
+	status.ConnectionLimit, status.EvictedConnections, status.IsOverloaded = clients.ConnectionLimit, clients.EvictedConnections, clients.IsOverloaded
 	status.RefusedLogins, status.RefusedSignUps = clients.RefusedLogins, clients.RefusedSignUps
 
 	storage := s.store.Stats()

@@ -85,6 +85,10 @@ func (s *Server) GetFullStatus(ctx context.Context) (Status, error) {
 	if status.Cluster != nil && !status.Cluster.IsRedundant() {
 		status.Problems = append(status.Problems, "the relay is not redundant: the loss of a further node would stop it")
 	}
+	if status.IsOverloaded {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"the relay has reached its limit of %d connections within the last day, and turned users away; give it more memory, file descriptors or limits.connections", status.ConnectionLimit))
+	}
 	if status.Census != nil && status.Census.RefusedForwards > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf(
 			"forwards whose new address refuses mail: %d; list them with `vostok relay account list --problems`, and correct them with `vostok relay forward`", status.Census.RefusedForwards))
