@@ -76,11 +76,6 @@ func (s *Assessment) buildRedirects(missing release.TagSet) (redirects []api.Red
 	return redirects
 }
 
-// HasNewSuccessors reports whether a pending contact who has moved is in no holder's upload.
-func (s *Assessment) HasNewSuccessors() bool {
-	return slices.ContainsFunc(s.pending, func(contact pendingContact) bool { return !contact.isHeld && len(contact.former) > 0 })
-}
-
 // listRevivedTags returns the skipped addresses to which a contact has returned: the version was
 // uploaded for another of their addresses, which is not skipped.
 func (e *Evidence) listRevivedTags(book *Book, skip release.TagSet) release.TagSet {

@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
@@ -221,8 +222,9 @@ func (c *Service) publishDevices(ctx context.Context) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	requests.Go(func() {
-		_, err := c.Moves.ReconcileAnnouncements(ctx, false)
-		c.LogFailure(ctx, "publish devices", err)
+		if _, err := c.Moves.ReconcileAnnouncements(ctx, move.Request{}); !errors.Is(err, move.ErrNeedsFetch) {
+			c.LogFailure(ctx, "publish devices", err)
+		}
 	})
 	c.linkDevicesOnAllMailboxes(ctx)
 }

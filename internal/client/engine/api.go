@@ -73,17 +73,17 @@ func (c *Client) SendDrafts(ctx context.Context, drafts []chat.Draft) ([]chat.Me
 
 // Move is the method of package client, which also confirms the drains.
 func (c *Client) Move(ctx context.Context, relay string, options move.Options) (move.ChangeResult, error) {
-	return c.changeList(ctx, relay, func(ctx context.Context) (move.ChangeResult, error) { return c.Moves.Move(ctx, relay, options) })
+	return c.changeList(ctx, relay, func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveMove(ctx, relay, options) })
 }
 
 // AddAddress is the method of package client, which also confirms the drains.
 func (c *Client) AddAddress(ctx context.Context, relay string) (move.ChangeResult, error) {
-	return c.changeList(ctx, "", func(ctx context.Context) (move.ChangeResult, error) { return c.Moves.AddAddress(ctx, relay) })
+	return c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveAddition(ctx, relay) })
 }
 
 // RemoveAddress is the method of package client, which also confirms the drains.
 func (c *Client) RemoveAddress(ctx context.Context, text string) (move.ChangeResult, error) {
-	return c.changeList(ctx, "", func(ctx context.Context) (move.ChangeResult, error) { return c.Moves.RemoveAddress(ctx, text) })
+	return c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveRemoval(ctx, text) })
 }
 
 // ExportDevice is the method of package client, which reads before it acts.
@@ -102,10 +102,10 @@ func (c *Client) RemoveDevice(ctx context.Context, query string) (devices.Device
 	return c.Devices.RemoveDevice(ctx, query)
 }
 
-// changeList fetches before change runs, so that the connection to each mailbox also carries
+// changeList fetches before save runs, so that the connection to each mailbox also carries
 // the requests of the change. A move to onlyRelay does not try a second way to the other
 // relays whose login fails: they may be overloaded by everyone who is leaving.
-func (c *Client) changeList(ctx context.Context, onlyRelay string, change func(context.Context) (move.ChangeResult, error)) (move.ChangeResult, error) {
+func (c *Client) changeList(ctx context.Context, onlyRelay string, save func(context.Context) (*move.SavedChange, error)) (move.ChangeResult, error) {
 	skipped := &profile.SkipList{}
 	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, skipped))
 	defer cancel()
@@ -125,6 +125,17 @@ func (c *Client) changeList(ctx context.Context, onlyRelay string, change func(c
 			}
 		}
 	}
-	result, err := change(ctx)
-	return c.confirmDrains(ctx, result, err)
+	// The account record may name further mailboxes.
+	if err := c.Moves.MergeAccountRecord(ctx); err != nil {
+		return move.ChangeResult{}, err
+	}
+	if _, err := c.refresh(ctx, changeRefreshTimeout); err != nil {
+		return move.ChangeResult{}, err
+	}
+	saved, err := save(ctx)
+	if err != nil {
+		return move.ChangeResult{}, err
+	}
+	err = c.reconcileChange(ctx, func() error { return saved.Announce(ctx) })
+	return c.confirmDrains(ctx, saved.GetResult(ctx, err)), nil
 }

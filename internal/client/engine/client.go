@@ -82,12 +82,5 @@ func newClient(options profile.Options) *Client {
 		ApplyAccountSync:       c.Moves.ApplyAccountSync,
 		ApplyContactSync:       c.Siblings.ApplyMail,
 	}
-	c.Moves.Hooks = move.Hooks{
-		ReconcileChange: c.ReconcileChange,
-		Refresh: func(ctx context.Context) error {
-			_, err := c.refresh(ctx, changeRefreshTimeout)
-			return err
-		},
-	}
 	return c
 }

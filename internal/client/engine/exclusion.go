@@ -30,12 +30,12 @@ func (c *Client) PublishContactChanges(ctx context.Context) error {
 	defer c.HTTPTransport.CloseIdleConnections()
 	hasSiblings := len(a.State.ListLinkedDevices()) > 1
 	if hasSiblings {
-		if err := c.Moves.ReadBeforeExclusion(ctx); err != nil {
+		if err := c.readBeforeExclusion(ctx); err != nil {
 			return err
 		}
 	}
 	if a.NeedsAccountRecord() {
-		_, reconcileErr := c.Moves.ReconcileAnnouncements(ctx, false)
+		_, reconcileErr := c.announceChange(ctx, false)
 		view, err := c.Moves.GetProgress(ctx, false)
 		if err = cmp.Or(reconcileErr, err); err != nil {
 			return err
@@ -47,6 +47,19 @@ func (c *Client) PublishContactChanges(ctx context.Context) error {
 		return nil
 	}
 	return c.submitAfterRefresh(ctx)
+}
+
+// readBeforeExclusion precedes the publication of a block or deletion. A sibling may have uploaded
+// an address of that contact which this device learns only from the waiting mail.
+func (c *Client) readBeforeExclusion(ctx context.Context) error {
+	if err := c.Moves.MergeAccountRecord(ctx); err != nil {
+		return err
+	}
+	a, err := c.Records.ReadAccount()
+	if err == nil && a.State.RequiredVersion() != 0 {
+		_, err = c.refresh(ctx, changeRefreshTimeout)
+	}
+	return err
 }
 
 // fetchAndAdoptBlocks is the step of Run that calls AdoptBlocks, once it has read the waiting mail.

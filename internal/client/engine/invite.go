@@ -23,7 +23,7 @@ func (c *Client) WithdrawInviteLink(groupID string) error {
 	if err := c.Chat.WithdrawInviteLink(groupID); err != nil {
 		return err
 	}
-	_, err := c.Moves.ReconcileAnnouncements(ctx, false)
+	_, err := c.announceChange(ctx, false)
 	c.LogFailure(context.Background(), "withdraw the link on your other devices", err)
 	return nil
 }

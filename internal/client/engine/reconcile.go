@@ -17,13 +17,13 @@ import (
 // announcements, the drains, the locator and the lookups. A relay that fails is
 // no error here: the failure is recorded for GetStatus, and retried.
 func (c *Client) reconcileAccount(ctx context.Context) error {
-	err := c.ReconcileChange(ctx, true, func() error {
-		_, err := c.Moves.ReconcileAnnouncements(ctx, true)
+	err := c.reconcileChange(ctx, func() error {
+		_, err := c.announceChange(ctx, true)
 		return err
 	})
 	_, lookupErr := c.Lookups.Reconcile(ctx, true)
 	// The lookups may have found new addresses.
-	_, repeatErr := c.Moves.ReconcileAnnouncements(ctx, false)
+	_, repeatErr := c.announceChange(ctx, false)
 	return errors.Join(err, c.DropRelayFailure(ctx, "look up contacts", lookupErr), repeatErr)
 }
 
@@ -37,9 +37,26 @@ func (c *Client) listUnreached(context.Context) (map[profile.Fingerprint]int64, 
 	return causes, err
 }
 
-// ReconcileChange calls announceChange while it starts the drains and writes the
-// locator, so that an old relay that no longer answers delays no update.
-func (c *Client) ReconcileChange(ctx context.Context, force bool, announceChange func() error) error {
+// announceChange calls ReconcileAnnouncements, and fetches mail first if that asks for it.
+func (c *Client) announceChange(ctx context.Context, force bool) (time.Time, error) {
+	request := move.Request{IsForced: force, HasFetched: ctx.Value(refreshedKey{}) != nil}
+	next, err := c.Moves.ReconcileAnnouncements(ctx, request)
+	if !errors.Is(err, move.ErrNeedsFetch) {
+		return next, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if _, err := c.refresh(ctx, changeRefreshTimeout); err != nil {
+		return time.Time{}, err
+	}
+	request.HasFetched = true
+	return c.Moves.ReconcileAnnouncements(ctx, request)
+}
+
+// reconcileChange calls upload while it starts the drains and writes the
+// locator, so that an old relay that no longer answers delays no update. It ignores
+// their backoffs, which may be from before the change.
+func (c *Client) reconcileChange(ctx context.Context, upload func() error) error {
 	var drainErr, locatorErr error
 	var workers sync.WaitGroup
 	startWorkers := func(force bool) {
@@ -47,12 +64,11 @@ func (c *Client) ReconcileChange(ctx context.Context, force bool, announceChange
 		workers.Go(func() { _, locatorErr = c.Records.ReconcileLocator(ctx, force) })
 	}
 	before, err := c.Records.ReadAccount()
-	if err != nil {
+	startWorkers(true)
+	announceErr := upload()
+	if workers.Wait(); err != nil {
 		return err
 	}
-	startWorkers(force)
-	announceErr := announceChange()
-	workers.Wait()
 	// The account record may have brought a sibling's change.
 	after, err := c.Records.ReadAccount()
 	if err == nil && after.State.Version() != before.State.Version() {
@@ -95,7 +111,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 			// profile lacks its own later changes.
 			force := c.hasIncident.Swap(false) || isFirstPass
 			isFirstPass = false
-			return c.Moves.ReconcileAnnouncements(ctx, force)
+			return c.announceChange(ctx, force)
 		}},
 		{"drain addresses", store.TopicOther, withoutForce(c.Drains.ReconcileDrains)},
 		{"write locator record", store.TopicOther, withoutForce(c.Records.ReconcileLocator)},

@@ -128,7 +128,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if err := cmp.Or(err, inspectErr); err != nil {
 		return Status{}, err
 	}
-	status, err := c.buildStatus(view, inspected)
+	status, err := c.buildStatus(&view, inspected)
 	if err != nil {
 		return Status{}, err
 	}
@@ -148,10 +148,11 @@ func (c *Client) getChangeStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	return c.buildStatus(view, inspection{})
+	return c.buildStatus(&view, inspection{})
 }
 
-func (c *Client) buildStatus(view announce.View, inspected inspection) (Status, error) {
+// buildStatus replaces a view that a change has overtaken, so that no caller pairs its contacts with the new version.
+func (c *Client) buildStatus(view *announce.View, inspected inspection) (Status, error) {
 	a, err := c.Records.ReadAccount()
 	if err != nil {
 		return Status{}, err
@@ -165,9 +166,13 @@ func (c *Client) buildStatus(view announce.View, inspected inspection) (Status, 
 		Relays:       inspected.relays,
 	}
 	if required := a.State.RequiredVersion(); required != 0 && view.Version != required {
-		view = announce.View{Stage: announce.StageSaved} // A change has overtaken the requests.
+		if *view, err = c.Moves.GetProgress(context.Background(), false); err != nil {
+			return Status{}, err
+		} else if view.Version != required {
+			return c.buildStatus(view, inspected)
+		}
 	}
-	status.applyProgress(view)
+	status.applyProgress(*view)
 	// ChangeStateQueued says that every device may go offline.
 	if problem := describeWorkOnDevice(a, status.State); problem != "" {
 		if status.State == records.ChangeStateQueued {
@@ -245,7 +250,7 @@ func countContacts(view announce.View) ContactProgress {
 // also returned.
 func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (Status, error) {
 	for force, hasLookedUp := false, false; ; {
-		if _, err := c.Moves.ReconcileAnnouncements(ctx, force); err != nil {
+		if _, err := c.announceChange(ctx, force); err != nil {
 			return Status{}, err
 		}
 		checkedAt := c.Clock.Now()
@@ -309,15 +314,15 @@ func listDrains(a *announce.Account, failures map[profile.Address]error) []Drain
 
 // confirmDrains makes the result of a change say that the device may go offline only if
 // every drain starts without it. It repeats a failed request once.
-func (c *Client) confirmDrains(ctx context.Context, result move.ChangeResult, changeErr error) (move.ChangeResult, error) {
-	if changeErr != nil || result.State != records.ChangeStateQueued {
-		return result, changeErr
+func (c *Client) confirmDrains(ctx context.Context, result move.ChangeResult) move.ChangeResult {
+	if result.State != records.ChangeStateQueued {
+		return result
 	}
 	for isRepeat := false; ; isRepeat = true {
 		a, err := c.Records.ReadAccount()
 		if err == nil {
 			if result.Problem = describeWorkOnDevice(a, result.State); result.Problem == "" {
-				return result, nil
+				return result
 			}
 		}
 		if err == nil && !isRepeat {
@@ -331,6 +336,6 @@ func (c *Client) confirmDrains(ctx context.Context, result move.ChangeResult, ch
 		if result.State = records.ChangeStateSaved; err != nil {
 			result.Problem = err.Error()
 		}
-		return result, nil
+		return result
 	}
 }

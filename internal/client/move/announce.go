@@ -32,27 +32,39 @@ const (
 	maxRestarts = 3
 )
 
+// ErrNeedsFetch means that nothing was uploaded, because waiting mail may have a newer address of
+// a recipient. The caller applies that mail, and repeats the call with Request.HasFetched.
+var ErrNeedsFetch = errors.New("the waiting mail must be applied before the updates are uploaded")
+
 var errNoHolder = errors.New("none of your relays takes the updates")
+
+// Request modifies ReconcileAnnouncements.
+type Request struct {
+	// IsForced asks the relays although nothing is new or due.
+	IsForced bool
+	// HasFetched means that the caller has just applied the waiting mail, or has failed to.
+	HasFetched bool
+}
 
 // ReconcileAnnouncements compares the current list with the current contacts, merges
 // the account record and uploads what is pending. It returns when to call it again,
-// or zero. Unless something is new or due it makes no request; with force it asks the
-// relays in any case. A relay's failure is no error: it is recorded and retried.
-func (c *Service) ReconcileAnnouncements(ctx context.Context, force bool) (next time.Time, err error) {
+// or zero. Unless something is new or due it makes no request. A relay's failure is no error: it is recorded and retried.
+func (c *Service) ReconcileAnnouncements(ctx context.Context, request Request) (next time.Time, err error) {
 	unlock, err := c.Store.Lock(ctx, announcementLockName)
 	if err != nil {
 		return time.Time{}, err
 	}
 	defer unlock()
-	return (&pass{Service: c, proxy: c.Records.NewRecordProxy(), force: force}).run(ctx)
+	return (&pass{Service: c, Request: request, proxy: c.Records.NewRecordProxy()}).run(ctx)
 }
 
 // pass is one reconciliation. Its caller holds announcementLockName, which only saves
 // duplicate work: concurrent passes are as safe as sibling devices.
 type pass struct {
 	*Service
-	proxy              *records.RecordProxy
-	force, releasesNow bool
+	Request
+	proxy       *records.RecordProxy
+	releasesNow bool
 	// hasSaved means that the pass has just saved a change, and so has merged the account
 	// record and measured the clock. created is the address that it added on a Vostok
 	// relay, and firstVersion is set if the change starts a burst.
@@ -79,7 +91,7 @@ func (p *pass) run(ctx context.Context) (next time.Time, err error) {
 	if err := p.shareBlocks(ctx); err != nil {
 		return time.Time{}, err
 	}
-	force := p.force && !p.hasSaved
+	force := p.IsForced && !p.hasSaved
 	for range maxRestarts {
 		recordNext, err := p.proxy.MergeAccountRecord(ctx, force)
 		if err == nil {
@@ -199,7 +211,7 @@ func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) 
 	if err != nil {
 		return time.Time{}, err
 	}
-	if !isNeeded && !p.force && !hasLostHolder {
+	if !isNeeded && !p.IsForced && !hasLostHolder {
 		if p.assessment.Stage == p.account.GetStage() {
 			return next, nil
 		}

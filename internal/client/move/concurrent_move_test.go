@@ -2,7 +2,7 @@ package move_test
 
 import (
 	"bytes"
-	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -80,14 +80,14 @@ func TestDeliveryDuringTheFetchOfANewAddressNeedsNoUpload(t *testing.T) {
 	stale := &staleListingTransport{next: f.next}
 	f.next = stale
 	stale.isArmed.Store(true)
-	f.mover.Moves.Hooks.Refresh = func(context.Context) error {
-		stale.isArmed.Store(false)
-		f.Clock().Jump(13 * time.Minute)
-		f.WaitUntilSettled()
-		return nil
-	}
 	f.uploadCount.Store(0)
-	_, err = f.mover.Moves.ReconcileAnnouncements(t.Context(), false)
+	if _, err = f.mover.Moves.ReconcileAnnouncements(t.Context(), move.Request{}); !errors.Is(err, move.ErrNeedsFetch) {
+		t.Fatalf("the error is %v, expected ErrNeedsFetch", err)
+	}
+	stale.isArmed.Store(false)
+	f.Clock().Jump(13 * time.Minute)
+	f.WaitUntilSettled()
+	_, err = f.mover.Moves.ReconcileAnnouncements(t.Context(), move.Request{HasFetched: true})
 	if f.requireSuccess(err); f.uploadCount.Load() != 0 {
 		t.Errorf("the device made %d uploads, expected none", f.uploadCount.Load())
 	}

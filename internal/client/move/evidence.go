@@ -56,7 +56,13 @@ func (p *pass) askRetiredHolders(ctx context.Context) {
 }
 
 // gatherEvidence is gatherAnswers, after which the hold and p.assessment are up to date.
+//
+// A device that was off may know a contact only at an address that they have left, while
+// another device has reached them at the new one. So new recipients need a fetch first.
 func (p *pass) gatherEvidence(ctx context.Context) error {
+	if !p.HasFetched && p.evidence.IsConfirmed && p.assessment.HasNewRecipients() {
+		return ErrNeedsFetch
+	}
 	if p.gatherAnswers(ctx); !p.hasSaved && !p.evidence.IsListed(p.answers) && len(p.evidence.Delivered) == 0 {
 		// This device's clock decides the hold.
 		if err := p.Records.CorrectClock(ctx, p.account); err != nil {
@@ -68,20 +74,8 @@ func (p *pass) gatherEvidence(ctx context.Context) error {
 		}
 		p.account.Progress = stored.Progress
 	}
-	if p.applyHold(); !p.hasSaved && p.Hooks.Refresh != nil && p.assessment.HasNewRecipients() {
-		// A device that was off may know a contact only at an address that they have left,
-		// while another device has reached them at the new one.
-		if err := p.Hooks.Refresh(ctx); err != nil {
-			return err
-		}
-		if _, err := p.reloadContacts(ctx); err != nil {
-			return err
-		}
-		if p.assessment.HasNewSuccessors() {
-			// A holder may have sent to the former address during the refresh.
-			p.askAgain(ctx, func(first announce.Answer) bool { return first.Err == nil })
-			p.applyHold()
-		}
+	if p.applyHold(); !p.HasFetched && p.assessment.HasNewRecipients() {
+		return ErrNeedsFetch
 	}
 	return nil
 }

@@ -1,12 +1,12 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -60,17 +60,17 @@ type ChangeSaved struct {
 // IsEvent marks the type as an Event.
 func (ChangeSaved) IsEvent() {}
 
-// Move replaces the current addresses with one on relay, which is a domain, a
+// SaveMove replaces the current addresses with one on relay, which is a domain, a
 // URL or a dcaccount: link. The old addresses drain, and every eligible contact
-// gets an update. If a current address is on relay already, Move keeps it, so
+// gets an update. If a current address is on relay already, SaveMove keeps it, so
 // it is safe to repeat.
 //
-// An error means that nothing changed. Once the profile or the account record has the
-// change, a later failure is reported in the result, and Sync or Run finishes the work.
-func (c *Service) Move(ctx context.Context, relay string, options Options) (ChangeResult, error) {
+// An error means that nothing changed. The caller first merges the account record
+// and applies the waiting mail, so that the change starts from the present list and contacts.
+func (c *Service) SaveMove(ctx context.Context, relay string, options Options) (*SavedChange, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil {
-		return ChangeResult{}, err
+		return nil, err
 	}
 	return c.changeList(ctx, options, func(current []address.Address) listEdit {
 		index := slices.IndexFunc(current, func(entry address.Address) bool { return entry.Domain() == domain })
@@ -81,24 +81,23 @@ func (c *Service) Move(ctx context.Context, relay string, options Options) (Chan
 	})
 }
 
-// AddAddress adds a new address on relay to the relay list. Errors and the
-// result are as for Move.
-func (c *Service) AddAddress(ctx context.Context, relay string) (ChangeResult, error) {
+// SaveAddition adds a new address on relay to the relay list. It is otherwise like SaveMove.
+func (c *Service) SaveAddition(ctx context.Context, relay string) (*SavedChange, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil {
-		return ChangeResult{}, err
+		return nil, err
 	}
 	return c.changeList(ctx, Options{}, func([]address.Address) listEdit {
 		return listEdit{addedDomain: domain, invitation: api.ParseInvitation(relay)}
 	})
 }
 
-// RemoveAddress removes one of at least two current addresses and starts its
-// drain. One of the others must be reachable. Errors and the result are as for Move.
-func (c *Service) RemoveAddress(ctx context.Context, text string) (ChangeResult, error) {
+// SaveRemoval removes one of at least two current addresses. One of the others must be
+// reachable. It is otherwise like SaveMove.
+func (c *Service) SaveRemoval(ctx context.Context, text string) (*SavedChange, error) {
 	removed, err := address.Parse(text)
 	if err != nil {
-		return ChangeResult{}, err
+		return nil, err
 	}
 	return c.changeList(ctx, Options{}, func([]address.Address) listEdit {
 		return listEdit{subject: removed, removed: []address.Address{removed}}
@@ -118,45 +117,58 @@ type listEdit struct {
 	subject address.Address
 }
 
-// changeList saves the edit that plan returns for the current list, then queues it.
-func (c *Service) changeList(ctx context.Context, options Options, plan func(current []address.Address) listEdit) (ChangeResult, error) {
-	if err := c.GetTimers().Validate(); err != nil {
-		return ChangeResult{}, err
-	}
-	if err := c.readBeforeChange(ctx); err != nil {
-		return ChangeResult{}, err
+// SavedChange is a change whose updates no relay has yet. It holds a lock until Announce
+// returns, so the caller must call that.
+type SavedChange struct {
+	pass   *pass
+	result ChangeResult
+	unlock func()
+	// saveErr is set if only the account record has the change.
+	saveErr error
+}
+
+// changeList saves the edit that plan returns for the current list.
+func (c *Service) changeList(ctx context.Context, options Options, plan func(current []address.Address) listEdit) (*SavedChange, error) {
+	if err := cmp.Or(c.GetTimers().Validate(), ctx.Err()); err != nil {
+		return nil, err
 	}
 	unlock, err := c.Store.Lock(ctx, announcementLockName)
 	if err != nil {
-		return ChangeResult{}, err
+		return nil, err
 	}
-	unlock = sync.OnceFunc(unlock)
-	defer unlock()
-
-	announcement := &pass{Service: c, proxy: c.Records.NewRecordProxy(), force: true, releasesNow: options.Now}
-	result, err := announcement.saveChange(ctx, options, plan)
-	if errors.Is(err, errOnlyPublished) {
-		result.State, result.Problem = records.ChangeStateSaved, err.Error()
-		return result, nil
+	request := Request{IsForced: true, HasFetched: true}
+	saved := &SavedChange{pass: &pass{Service: c, Request: request, proxy: c.Records.NewRecordProxy(), releasesNow: options.Now}, unlock: unlock}
+	if saved.result, err = saved.pass.saveChange(ctx, options, plan); errors.Is(err, errOnlyPublished) {
+		saved.saveErr = err
 	} else if err != nil {
-		return ChangeResult{}, err
+		unlock()
+		return nil, err
 	}
-	// A backoff from before the change must not keep its locator from a record relay.
-	err = c.Hooks.ReconcileChange(ctx, true, func() error {
-		defer unlock()
-		_, err := announcement.run(ctx)
-		return err
-	})
-	if err == nil && announcement.assessment != nil {
+	return saved, nil
+}
+
+// Announce uploads the updates. After a failure, Sync or Run finishes the work.
+func (s *SavedChange) Announce(ctx context.Context) error {
+	defer s.unlock()
+	if s.saveErr != nil {
+		return s.saveErr
+	}
+	_, err := s.pass.run(ctx)
+	return err
+}
+
+// GetResult describes the change after Announce. err is the failure of any step since it was saved.
+func (s *SavedChange) GetResult(ctx context.Context, err error) ChangeResult {
+	if err == nil && s.pass.assessment != nil {
 		// Run may have learned an address since, and the device may go offline once the change is queued.
 		var hasChanged bool
-		if hasChanged, err = announcement.reloadContacts(ctx); hasChanged {
+		if hasChanged, err = s.pass.reloadContacts(ctx); hasChanged {
 			err = errors.New("your contacts have changed since the updates were uploaded")
 		}
 	}
-
+	result := s.result
 	result.State = records.ChangeStateSaved
-	switch view := announcement.getView(); {
+	switch view := s.pass.getView(); {
 	case view.Stage == announce.StageUnchanged:
 		result.State = records.ChangeStateUnchanged
 	case view.IsHeldByDevice:
@@ -168,35 +180,7 @@ func (c *Service) changeList(ctx context.Context, options Options, plan func(cur
 	default:
 		result.Problem = view.Problem
 	}
-	return result, nil
-}
-
-// readBeforeChange merges the account record and applies the waiting mail, so that the
-// change starts from the present list and reaches the present contacts. A relay that
-// fails or is slow stops no change.
-func (c *Service) readBeforeChange(ctx context.Context) error {
-	if err := c.MergeAccountRecord(ctx); err != nil {
-		return err
-	}
-	if c.Hooks.Refresh != nil {
-		if err := c.Hooks.Refresh(ctx); err != nil {
-			return err
-		}
-	}
-	return ctx.Err()
-}
-
-// ReadBeforeExclusion precedes the publication of a block or deletion. A sibling may have uploaded
-// an address of that contact which this device learns only from the waiting mail.
-func (c *Service) ReadBeforeExclusion(ctx context.Context) error {
-	if err := c.MergeAccountRecord(ctx); err != nil {
-		return err
-	}
-	a, err := c.Records.ReadAccount()
-	if err != nil || a.State.RequiredVersion() == 0 || c.Hooks.Refresh == nil {
-		return err
-	}
-	return c.Hooks.Refresh(ctx)
+	return result
 }
 
 // MergeAccountRecord learns what other devices have saved, within a short deadline.

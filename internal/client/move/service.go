@@ -2,8 +2,6 @@
 package move
 
 import (
-	"context"
-
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -14,13 +12,4 @@ type Service struct {
 	*profile.Profile
 	Records  *records.Service
 	Outgoing *outgoing.Service
-	Hooks    Hooks
-}
-
-// Hooks are the calls into packages that import this one.
-type Hooks struct {
-	ReconcileChange func(ctx context.Context, force bool, announceChange func() error) error
-	// Refresh, unless nil, applies the waiting mail within a short deadline. A relay's
-	// failure is no error.
-	Refresh func(ctx context.Context) error
 }
