@@ -68,6 +68,8 @@ type Upload struct {
 	IfStored *UploadCounts `json:"if_stored,omitempty"`
 	// Redirects name the recipients that replace an address which another holder may still deliver.
 	Redirects []Redirect `json:"redirects,omitempty"`
+	// GroupIDs has the ID of each recipient of Groups, in their order. [Client.PutUpload] sets it.
+	GroupIDs []byte `json:"group_ids,omitempty"`
 	// Groups follow the JSON document in binary form.
 	Groups []Group `json:"-"`
 }
@@ -101,9 +103,16 @@ type Group struct {
 type TaggedRecipient struct {
 	Address address.Address
 	Tag     release.Tag
-	// Counter is the number of times that the address was reopened.
-	Counter   uint32
+	// Counter distinguishes the submissions of one version to the address.
+	Counter uint32
+	// ID is not part of the binary form of a group.
+	ID        DeliveryID
 	KeyPacket []byte
+}
+
+// LacksIDs reports whether no recipient has an ID, as in an upload of an earlier release.
+func (g Group) LacksIDs() bool {
+	return !slices.ContainsFunc(g.Recipients, func(recipient TaggedRecipient) bool { return !recipient.ID.IsZero() })
 }
 
 // GetDeliveryTag returns the tag that a progress record shows after the delivery.
@@ -140,6 +149,10 @@ type UploadStatus struct {
 	Unsent release.TagSet `json:"unsent,omitempty"`
 	// Adopted has the tags of Delivered that this relay has only read from a progress record.
 	Adopted release.TagSet `json:"adopted,omitempty"`
+	// Receipts has, by domain, a position at which its relay had stored all of Delivered that is not Adopted.
+	Receipts map[string]Position `json:"receipts,omitempty"`
+	// HasIDs is false if the relay delivers the upload without IDs, so that no query finds it.
+	HasIDs bool `json:"has_ids,omitempty"`
 	// Down says for how long the relays of held or delivered recipients have been
 	// unreachable.
 	Down map[string]Duration `json:"down,omitempty"`
@@ -154,8 +167,51 @@ type UploadStatus struct {
 	LeaseCount    int `json:"lease_count,omitempty"`
 	ForcedCount   int `json:"forced_count,omitempty"`
 	TakeoverCount int `json:"takeover_count,omitempty"`
-	// Groups has the held recipients for QueryGroups, each as [AppendGroup] encodes it.
-	Groups [][]byte `json:"groups,omitempty"`
+	// Groups and GroupIDs have the held recipients for QueryGroups; see [UploadStatus.DecodeGroups].
+	Groups   [][]byte `json:"groups,omitempty"`
+	GroupIDs []byte   `json:"group_ids,omitempty"`
+}
+
+// SetGroups encodes groups into Groups and GroupIDs.
+func (s *UploadStatus) SetGroups(groups []Group) {
+	s.Groups, s.GroupIDs = nil, packIDs(groups)
+	for _, group := range groups {
+		s.Groups = append(s.Groups, AppendGroup(nil, group))
+	}
+}
+
+// DecodeGroups reverses SetGroups.
+func (s UploadStatus) DecodeGroups() (groups []Group, err error) {
+	for _, encoded := range s.Groups {
+		group, _, err := ReadGroup(encoded)
+		if err != nil {
+			return nil, err
+		}
+		groups = append(groups, group)
+	}
+	return groups, unpackIDs(s.GroupIDs, groups)
+}
+
+func packIDs(groups []Group) (packed []byte) {
+	for _, group := range groups {
+		for _, recipient := range group.Recipients {
+			packed = append(packed, recipient.ID[:]...)
+		}
+	}
+	return packed
+}
+
+// unpackIDs sets the IDs of the recipients of groups, unless packed is empty.
+func unpackIDs(packed []byte, groups []Group) error {
+	if expected := (Upload{Groups: groups}).CountRecipients() * DeliveryIDSize; len(packed) != 0 && len(packed) != expected {
+		return fmt.Errorf("group_ids has %d bytes, expected %d", len(packed), expected)
+	}
+	for _, group := range groups {
+		for index := range group.Recipients {
+			packed = packed[copy(group.Recipients[index].ID[:], packed):]
+		}
+	}
+	return nil
 }
 
 // UndeliveredRecipient is an address whose latest attempt failed.
@@ -272,17 +328,21 @@ func (u *Upload) decodeGroups(encoded []byte) error {
 		}
 		u.Groups, encoded, recipientCount = append(u.Groups, group), remaining, recipientCount+len(group.Recipients)
 	}
-	return nil
+	packed := u.GroupIDs
+	if u.GroupIDs = nil; len(encoded) > 0 {
+		return nil
+	}
+	return unpackIDs(packed, u.Groups)
 }
 
 // PutUpload stores upload on the relay of login.
 func (c *Client) PutUpload(ctx context.Context, login Credentials, upload Upload) (list UploadList, err error) {
+	upload.GroupIDs = packIDs(upload.Groups)
 	err = c.send(ctx, newRequest(login, http.MethodPut, PathUploads, upload), &list)
 	return list, err
 }
 
-// ListUploads returns the uploads on the relay of login. A relay from before
-// uploads existed answers with CodeInvalidRequest.
+// ListUploads returns the uploads on the relay of login.
 func (c *Client) ListUploads(ctx context.Context, login Credentials, includesGroups bool) (list UploadList, err error) {
 	path := PathUploads
 	if includesGroups {

@@ -189,11 +189,14 @@ func (p *pass) fetchGroups(ctx context.Context, source announce.Source) (groups 
 	defer cancel()
 	list, err := p.API.ListUploads(ctx, source.Mailbox.Credentials, true)
 	for _, status := range list.Uploads {
-		for index := 0; status.Version == source.Version && index < len(status.Groups); index++ {
-			group, _, err := api.ReadGroup(status.Groups[index])
-			if err != nil {
-				return nil, fmt.Errorf("relay %s: %w", source.Mailbox.Address.Domain(), err)
-			}
+		if status.Version != source.Version {
+			continue
+		}
+		listed, err := status.DecodeGroups()
+		if err != nil {
+			return nil, fmt.Errorf("relay %s: %w", source.Mailbox.Address.Domain(), err)
+		}
+		for _, group := range listed {
 			// An older version's counter can make a known address seem to be one that only a sibling has.
 			group.Recipients = slices.DeleteFunc(group.Recipients, func(recipient api.TaggedRecipient) bool {
 				return source.Version != p.evidence.Version && p.book.Contains(recipient.Tag)

@@ -33,19 +33,15 @@ func (s *Service) Run(ctx context.Context) error {
 	defer workers.Wait()
 	workers.Go(func() { _ = s.expiry.Run(ctx) }) // It returns nil when ctx is done.
 	slots := make(chan struct{}, maxBatches)
-	var previous, checkAt time.Time
+	var checkAt time.Time
 	for {
 		select {
 		case slots <- struct{}{}:
 		case <-ctx.Done():
 			return nil
 		}
-		now := s.options.Clock.Now()
-		if previous.Sub(now) > RoundInterval {
-			s.scheduler.wakeAll(now)
-			checkAt = now
-		}
-		if previous = now; !now.Before(checkAt) {
+		now := s.clock.Now()
+		if !now.Before(checkAt) {
 			s.checkBlockingDomains(now)
 			checkAt = now.Add(s.timers.round)
 		}
@@ -61,7 +57,7 @@ func (s *Service) Run(ctx context.Context) error {
 		if s.scheduler.hasBlocked() {
 			next = clock.Earliest(next, checkAt)
 		}
-		if s.options.Clock.WaitUntilFrom(ctx, now, next, s.scheduler.changed) != nil {
+		if s.clock.WaitUntilFrom(ctx, now, next, s.scheduler.changed) != nil {
 			return nil
 		}
 	}
@@ -151,7 +147,7 @@ func (s *Service) exchange(ctx context.Context, tasks []*task,
 	plan func(*task, time.Time) ([]api.RecordOperation, error), apply func(*task, []api.RecordResult, time.Time),
 ) {
 	var operations []api.RecordOperation
-	now := s.options.Clock.Now()
+	now := s.clock.Now()
 	for _, t := range tasks {
 		if t.operations = nil; t.err == nil {
 			t.operations, t.err = plan(t, now)
@@ -164,7 +160,7 @@ func (s *Service) exchange(ctx context.Context, tasks []*task,
 	if len(operations) > 0 {
 		results = s.options.Records.ExchangeBatch(ctx, operations)
 	}
-	now = s.options.Clock.Now()
+	now = s.clock.Now()
 	for _, t := range tasks {
 		if t.err == nil {
 			apply(t, results[:len(t.operations)], now)
@@ -175,7 +171,7 @@ func (s *Service) exchange(ctx context.Context, tasks []*task,
 
 // loadTasks releases the entries that it returns no task for.
 func (s *Service) loadTasks(ctx context.Context, entries []*entry) (tasks []*task) {
-	now, isOpen := s.options.Clock.Now(), s.newDestinationCache().isOpen
+	now, isOpen := s.clock.Now(), s.newDestinationCache().isOpen
 	epoch := crc64.Checksum([]byte(s.options.GetEpoch()), crc64.MakeTable(crc64.ECMA))
 	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		for recipientCount := 0; len(entries) > 0 && recipientCount < maxBatchRecipients; entries = entries[1:] {
@@ -301,10 +297,10 @@ func (s *Service) finishTask(ctx context.Context, t *task) {
 		if ctx.Err() == nil && !errors.Is(t.err, queue.ErrLimited) {
 			s.options.Logger.Error("cannot release an upload", "error", t.err)
 			if t.outcome.maySend && t.upload.usesRecords() {
-				t.memory.failedAt, t.memory.hasUnusedClaim = s.options.Clock.Now(), true
+				t.memory.failedAt, t.memory.hasUnusedClaim = s.clock.Now(), true
 			}
 		}
-		t.next = wait{until: s.options.Clock.Now().Add(s.timers.round)}
+		t.next = wait{until: s.clock.Now().Add(s.timers.round)}
 	}
 	s.scheduler.release(t.entry, t.next)
 }

@@ -33,7 +33,7 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 	for index, t := range tasks {
 		t.isOpen, tasks[index] = destinations.isOpen, nil
 		if t.err == nil && !t.isDirty && !t.outcome.maySend && !t.outcome.isReported && !t.hasLearned && !t.hasNewWaits {
-			if t.next = t.computeWait(s.options.Clock.Now()); !t.next.isFinished() {
+			if t.next = t.computeWait(s.clock.Now()); !t.next.isFinished() {
 				s.finishTask(ctx, t)
 				continue
 			}
@@ -51,7 +51,7 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 
 func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) error {
 	var ready []group
-	now := s.options.Clock.Now()
+	now := s.clock.Now()
 	if t.upload.applyEvidence(t.known, now); t.outcome.maySend {
 		ready = slices.DeleteFunc(slices.Clone(t.upload.groups), func(entry group) bool {
 			return !slices.ContainsFunc(entry.destinations, func(target destination) bool { return target.isReady(canQueue, now) })
@@ -73,7 +73,7 @@ func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) 
 	if t.hasSent {
 		t.outcome.updateCounters()
 		crashpoint.Reach("relay.outbox.after-release")
-	} else if now = s.options.Clock.Now(); t.outcome.maySend && now.Before(t.leaseEnd) && t.upload.hasReady(t.isOpen, now) {
+	} else if now = s.clock.Now(); t.outcome.maySend && now.Before(t.leaseEnd) && t.upload.hasReady(t.isOpen, now) {
 		// Otherwise the holder would claim again at once, and no other would get its turn.
 		return errors.New("no group with a ready recipient could be read")
 	}
@@ -121,7 +121,7 @@ func (s *Service) commitPart(tx *store.Tx, t *task, blobs map[store.BlobID][]byt
 		t.next = wait{}
 		return err
 	}
-	u, now := t.upload, s.options.Clock.Now()
+	u, now := t.upload, s.clock.Now()
 	if !bytes.Equal(row, t.row) { // A request has changed the upload since the round began.
 		if u, err = decodeUpload(t.entry.identifier, row, s.readIndexes(tx)); err == nil {
 			_, err = s.refreshUpload(tx, u, t.known, now)
@@ -174,7 +174,7 @@ func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, blobs map[store.Bl
 		return nil
 	}
 	message := envelope.Envelope{From: address.UpdateSender(s.options.Domain), Class: envelope.Update, SourceDomain: s.options.Domain}
-	hasSent := false
+	hasSent, wallLeaseEnd := false, s.options.Clock.Now().Add(t.leaseEnd.Sub(now))
 	for _, entry := range u.groups {
 		if blobs[entry.blob] == nil {
 			continue
@@ -190,7 +190,7 @@ func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, blobs map[store.Bl
 		if len(targets) == 0 {
 			continue
 		}
-		ticket, err := s.options.Queue.AppendStored(tx, message, stored, queue.Terms{Owner: u.owner, IsTracked: true, NotAfter: t.leaseEnd})
+		ticket, err := s.options.Queue.AppendStored(tx, message, stored, queue.Terms{Owner: u.owner, IsTracked: true, NotAfter: wallLeaseEnd})
 		if err != nil {
 			return err
 		}

@@ -41,6 +41,8 @@ type fixture struct {
 	mutex   sync.Mutex
 	records map[recordLocation]record.Record
 	marks   map[string]queue.Ticket
+	// epoch is that of every other relay.
+	epoch api.Epoch
 	// isDown is nil while all domains answer.
 	isDown                    func(domain string) bool
 	deliveryCount, batchCount int
@@ -95,6 +97,12 @@ func (f *fixture) setDown(isDown func(domain string) bool) {
 	f.isDown = isDown
 }
 
+func (f *fixture) setEpoch(epoch api.Epoch) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.epoch = epoch
+}
+
 func (f *fixture) countDeliveries() int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -131,7 +139,7 @@ func (f *fixture) Deliver(ctx context.Context, batch queue.Batch) (queue.Reply, 
 	if f.isDown != nil && f.isDown(batch.Domain) {
 		return queue.Reply{}, errors.New("connection refused")
 	}
-	reply := queue.Reply{HasMark: true, MessageCount: len(batch.Messages), Incarnation: 1}
+	reply := queue.Reply{HasMark: true, MessageCount: len(batch.Messages), Incarnation: 1, Position: api.Position{Epoch: f.epoch, Sequence: uint64(f.batchCount + 1)}}
 	if batch.Stream != queue.StreamUpdate {
 		return reply, nil
 	}

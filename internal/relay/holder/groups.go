@@ -56,8 +56,9 @@ func packGroup(source api.Group) preparedGroup {
 	const typicalIndexBytes, typicalDestinationBytes = 10, 24
 	packed := preparedGroup{group: newGroup(0, source)}
 	message := envelope.Envelope{Data: source.Payload, Recipients: make([]address.Address, len(source.Recipients)), KeyPackets: make([][]byte, len(source.Recipients))}
+	message.DeliveryIDs = make([]api.DeliveryID, len(source.Recipients))
 	for index, entry := range source.Recipients {
-		message.Recipients[index], message.KeyPackets[index] = entry.Address, entry.KeyPacket
+		message.Recipients[index], message.DeliveryIDs[index], message.KeyPackets[index] = entry.Address, entry.ID, entry.KeyPacket
 	}
 	blob := queue.PackUpdate(message, 64+typicalIndexBytes*packed.recipientCount+typicalDestinationBytes*len(packed.destinations))
 	packed.indexOffset = len(blob.Bytes())
@@ -86,11 +87,26 @@ func loadHeldGroup(reader store.Reader, entry group) (held api.Group, err error)
 		for _, each := range target.recipients {
 			position := len(held.Recipients)
 			held.Recipients = append(held.Recipients, api.TaggedRecipient{
-				Address: message.Recipients[position], Tag: each.tag, Counter: each.counter, KeyPacket: message.KeyPackets[position],
+				Address: message.Recipients[position], Tag: each.tag, Counter: each.counter, ID: message.GetDeliveryID(position), KeyPacket: message.KeyPackets[position],
 			})
 		}
 	}
 	return held, nil
+}
+
+// loadHeldGroups returns the groups of u that hold a recipient.
+func loadHeldGroups(reader store.Reader, u *upload) (groups []api.Group, err error) {
+	for _, entry := range u.groups {
+		if len(entry.destinations) == 0 {
+			continue
+		}
+		held, err := loadHeldGroup(reader, entry)
+		if err != nil {
+			return nil, err
+		}
+		groups = append(groups, held)
+	}
+	return groups, nil
 }
 
 // splitGroups yields groups of at most maxGroupRecipients.

@@ -35,7 +35,7 @@ import (
 const (
 	// maxUploadsPerAccount is far above the one version per change of a burst.
 	maxUploadsPerAccount = 32
-	// maxAttempts bounds the tickets that an upload keeps to report losses.
+	// maxAttempts bounds the tickets that an upload keeps for its receipts.
 	maxAttempts = 256
 )
 
@@ -74,7 +74,8 @@ type Options struct {
 	Records Records
 	// GetEpoch returns a value that changes when the relay is restored from a backup.
 	GetEpoch func() string
-	// Clock times holds and leases. ExpiryClock ends the Lifetime.
+	// ExpiryClock times holds, leases and the Lifetime, so that no step of the wall clock moves
+	// them. Clock is the wall clock, on which the queue takes and gives times.
 	Clock, ExpiryClock *clock.Clock
 	Logger             *slog.Logger
 }
@@ -83,6 +84,7 @@ type Options struct {
 // return an [*api.Error] for a request that they refuse.
 type Service struct {
 	options   Options
+	clock     *clock.Clock
 	timers    timers
 	expiry    *schedule.Schedule
 	scheduler *scheduler
@@ -94,12 +96,12 @@ type Service struct {
 
 // New returns the holder in options.Store.
 func New(ctx context.Context, options Options) (*Service, error) {
-	s := &Service{options: options, timers: newTimers(options.Clock), scheduler: newScheduler(), blobMemory: semaphore.NewWeighted(maxLoadedBytes)}
+	s := &Service{options: options, clock: options.ExpiryClock, timers: newTimers(options.Clock), scheduler: newScheduler(), blobMemory: semaphore.NewWeighted(maxLoadedBytes)}
 	s.expiry = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableExpiry, s.expireUpload)
 	s.phase = time.Duration(crc32.ChecksumIEEE([]byte(options.Domain))%uint32(RoundInterval/batchInterval)) * batchInterval
-	options.Queue.WatchAll(func(owner address.Address, _ queue.Ticket) { s.scheduler.wakeSending(owner, options.Clock.Now()) })
-	options.Queue.WatchRecoveries(func(domain string) { s.scheduler.wakeBlocked(domain, options.Clock.Now()) })
-	now := options.Clock.Now()
+	options.Queue.WatchAll(func(owner address.Address, _ queue.Ticket) { s.scheduler.wakeSending(owner, s.clock.Now()) })
+	options.Queue.WatchRecoveries(func(domain string) { s.scheduler.wakeBlocked(domain, s.clock.Now()) })
+	now := s.clock.Now()
 	err := options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		table := store.NewKey(tableActive)
 		return reader.Scan(table, table.End(), func(key, value []byte) (bool, error) {
@@ -107,7 +109,7 @@ func New(ctx context.Context, options Options) (*Service, error) {
 			row, rowErr := decodeActiveRow(value)
 			runAt := row.dueAt
 			if row.publishedSequence == 0 || runAt.Sub(now) > TakeoverTimeout+2*StandbyDelay {
-				runAt = now // The clock may have been set back.
+				runAt = now // An earlier release has stored a time of the wall clock.
 			}
 			s.scheduler.add(id, store.Owner("account:"+id.owner), row.dueAt, runAt)
 			return true, errors.Join(keyErr, rowErr)
@@ -126,7 +128,7 @@ type Stats struct {
 }
 
 // GetStats returns the current counts.
-func (s *Service) GetStats() Stats { return s.scheduler.countEntries(s.options.Clock.Now()) }
+func (s *Service) GetStats() Stats { return s.scheduler.countEntries(s.clock.Now()) }
 
 // CountActive returns the sum of [Stats] for a stopped relay.
 func CountActive(reader store.Reader) (count uint64, err error) {
@@ -229,7 +231,7 @@ func newUpload(id identifier, request api.Upload) *upload {
 
 // mergeUpload adds request to u, which is new if its expiry time is zero.
 func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, content release.Release, groups []preparedGroup) error {
-	now, isNew := s.options.Clock.Now(), u.expiresAt.IsZero()
+	now, isNew := s.clock.Now(), u.expiresAt.IsZero()
 	if u.releaseKey != request.ReleaseKey || u.progressSeed != [32]byte(request.ProgressSeed) || u.encryptionKey != [32]byte(request.EncryptionKey) {
 		return api.Errorf(api.CodeConflict, "version %d is stored with other keys", u.version)
 	}
@@ -243,6 +245,7 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	if err != nil {
 		return err
 	}
+	u.lacksIDs = u.lacksIDs || slices.ContainsFunc(request.Groups, api.Group.LacksIDs)
 	u.addRedirects(request.Redirects, previouslyHeld)
 	for target := range u.iterateDestinations {
 		if retryAt := u.sentAt.Add(firstDayDelay); target.retryAt.After(retryAt) {
@@ -256,7 +259,7 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	u.isStandby = request.IsStandby && (u.isStandby || !hadRecipients)
 	if isNew || addedCount > 0 {
 		u.recordRelays, u.isAdvisory = request.ListRecordRelays(), len(request.AdvisoryRelays) > 0
-		u.progressAt, u.expiresAt = now, s.options.ExpiryClock.Now().Add(Lifetime)
+		u.progressAt, u.expiresAt = now, s.clock.Now().Add(Lifetime)
 	}
 	if isNew {
 		s.expiry.Add(tx, u.expiresAt, u.buildKey(tableUploads))
@@ -280,9 +283,9 @@ func (s *Service) Publish(ctx context.Context, request api.Upload) {
 // activateUpload schedules the next round of u. A published upload needs none before it is due.
 func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, chargedTo store.Owner) {
 	id, dueAt := u.identifier, u.getDueTime()
-	runAt := s.scheduler.alignRelease(dueAt, s.options.Clock.Now(), s.phase)
+	runAt := s.scheduler.alignRelease(dueAt, s.clock.Now(), s.phase)
 	if u.publishedSequence = request.Release.Sequence; u.usesRecords() && !request.IsPublished {
-		u.publishedSequence, runAt = 0, clock.Earliest(dueAt, roundUp(s.options.Clock.Now().Add(batchInterval), batchInterval))
+		u.publishedSequence, runAt = 0, clock.Earliest(dueAt, roundUp(s.clock.Now().Add(batchInterval), batchInterval))
 	}
 	saveActiveRow(tx, u)
 	tx.OnCommit(func() { s.scheduler.add(id, chargedTo, dueAt, runAt) })
@@ -322,16 +325,16 @@ func (s *Service) expireUpload(tx *store.Tx, reference []byte) error {
 	if err != nil {
 		return err
 	}
-	now := s.options.ExpiryClock.Now()
+	now := s.clock.Now()
 	if now.Before(u.expiresAt) {
 		s.expiry.Add(tx, u.expiresAt, reference)
 		return nil
 	}
-	tx.OnCommit(func() { s.scheduler.wake(id, s.options.Clock.Now()) })
+	tx.OnCommit(func() { s.scheduler.wake(id, s.clock.Now()) })
 	if err := deleteUpload(tx, u); err != nil || u.hasNewer || len(u.delivered) == 0 || now.Sub(u.expiresAt) > evidenceLifetime {
 		return err
 	}
-	u.groups, u.attempts, u.exceptions, u.needsReport = nil, nil, nil, false
+	u.groups, u.attempts, u.adopted, u.exceptions, u.needsReport = nil, nil, u.delivered, nil, false
 	s.expiry.Add(tx, now.Add(Lifetime), reference)
 	_, err = s.saveUpload(tx, u, nil)
 	return err

@@ -27,8 +27,8 @@ const (
 )
 
 const (
-	// rowVersion is that of tableUploads. conversion.go has the one before.
-	rowVersion       = 2
+	// rowVersion is that of tableUploads. The one before lacks lacksIDs, and conversion.go has the first.
+	rowVersion       = 3
 	activeRowVersion = 1
 	// maxInlineBytes is the size above which a group is stored in chunks, outside the transaction.
 	maxInlineBytes = store.ChunkBytes
@@ -171,7 +171,7 @@ func encodeUpload(u *upload) []byte {
 	row.PutUint(u.publishedSequence).PutBool(u.hasNewer).PutTime(u.waits.readySince).PutTime(u.waits.failingSince)
 	row.PutUint(u.waits.claim.sequence).PutUint(u.waits.claim.claimant).PutTime(u.waits.claim.since).PutBool(u.isAdvisory).PutTime(u.waits.pausedSince)
 	encodeRedirects(row.PutTime(u.waits.replacedSince), u.redirects)
-	row.PutBytes(u.adopted.Append(nil)).PutUint(uint64(len(u.groups)))
+	row.PutBytes(u.adopted.Append(nil)).PutBool(u.lacksIDs).PutUint(uint64(len(u.groups)))
 	for _, entry := range u.groups {
 		entry.encodeState(row)
 	}
@@ -203,7 +203,7 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 		}
 	}
 	if version == legacyRowVersion {
-		u.groups = decodeLegacyGroups(row)
+		u.groups, u.lacksIDs = decodeLegacyGroups(row), true
 		return u, cmp.Or(row.Finish(), skipErr, deliveredErr)
 	}
 	u.publishedSequence, u.hasNewer, u.waits.readySince, u.waits.failingSince = row.ReadUint(), row.ReadBool(), row.ReadTime(), row.ReadTime()
@@ -212,6 +212,7 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 	var redirectsErr, adoptedErr error
 	u.redirects, redirectsErr = decodeRedirects(row)
 	u.adopted, adoptedErr = release.ParseTagSet(row.ReadSharedBytes())
+	u.lacksIDs = version < rowVersion || row.ReadBool()
 	for range row.ReadCount() {
 		entry, err := decodeGroup(row, readIndex)
 		if err != nil {

@@ -102,15 +102,6 @@ func (s *scheduler) alignRelease(dueAt, now time.Time, phase time.Duration) time
 	return roundUp(dueAt.Add(-phase), RoundInterval).Add(phase)
 }
 
-// wakeAll makes every entry run at now.
-func (s *scheduler) wakeAll(now time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, found := range s.entries {
-		s.advanceEntry(found, now)
-	}
-}
-
 // wakeBlocked makes the entries that wait for domain run soon.
 func (s *scheduler) wakeBlocked(domain string, now time.Time) {
 	s.mutex.Lock()

@@ -28,7 +28,7 @@ func (s *Service) List(ctx context.Context, owner address.Address, includesGroup
 
 // describeUploads changes uploads, which must not be stored afterwards.
 func (s *Service) describeUploads(reader store.Reader, uploads []*upload, includesGroups bool) (api.UploadList, error) {
-	list, now := api.UploadList{Uploads: []api.UploadStatus{}}, s.options.Clock.Now()
+	list, now := api.UploadList{Uploads: []api.UploadStatus{}}, s.clock.Now()
 	listedBytes := 0
 	for index, u := range uploads {
 		if index < len(uploads)-1 && !u.hasRecipients() {
@@ -36,11 +36,14 @@ func (s *Service) describeUploads(reader store.Reader, uploads []*upload, includ
 		}
 		status, err := s.describeUpload(reader, u, now)
 		if err == nil && includesGroups {
-			status.Groups, err = encodeHeldGroups(reader, u)
+			var groups []api.Group
+			groups, err = loadHeldGroups(reader, u)
+			status.SetGroups(groups)
 		}
 		if err != nil {
 			return list, err
 		}
+		listedBytes += len(status.GroupIDs)
 		for _, group := range status.Groups {
 			if listedBytes += len(group); listedBytes > maxListedBytes {
 				return list, api.Errorf(api.CodeTooLarge, "the groups of the uploads exceed %d bytes", maxListedBytes)
@@ -57,8 +60,9 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 		Version: u.version, ReleaseIn: api.Duration(max(u.holdEnd.Sub(now), 0)), IsStandby: u.isStandby,
 		Revision: uint32(u.sealedRelease.Sequence), Skip: u.skip, Adopted: u.adopted, RecipientCount: u.recipientCount,
 		LeaseCount: u.leaseCount, ForcedCount: u.forcedCount, TakeoverCount: u.takeoverCount,
-		Down: map[string]api.Duration{}, Forwarded: map[string]api.Duration{},
+		Down: map[string]api.Duration{}, Forwarded: map[string]api.Duration{}, Receipts: map[string]api.Position{}, HasIDs: !u.lacksIDs,
 	}
+	wallTime, knowsAllAttempts := s.options.Clock.Now(), len(u.attempts) < maxAttempts
 	var unforwarded []string
 	for index := range u.attempts {
 		entry := &u.attempts[index]
@@ -68,12 +72,14 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 		}
 		// The status is ahead of the last round.
 		if u.applyProgress(entry.ticket, progress, s.timers, now); progress == nil {
+			knowsAllAttempts = false
 			continue
 		}
+		mergeReceipts(status.Receipts, progress.Positions)
 		for domain, since := range progress.Down {
-			status.Down[domain] = api.Duration(now.Sub(since))
+			status.Down[domain] = api.Duration(wallTime.Sub(since))
 			if forwardedAt, hasForwarded := progress.Forwarded[domain]; hasForwarded {
-				status.Forwarded[domain] = api.Duration(now.Sub(forwardedAt))
+				status.Forwarded[domain] = api.Duration(wallTime.Sub(forwardedAt))
 			} else {
 				unforwarded = append(unforwarded, domain)
 			}
@@ -84,12 +90,13 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 			}
 		}
 	}
+	maps.DeleteFunc(status.Receipts, func(_ string, position api.Position) bool { return !knowsAllAttempts || position.Epoch == 0 })
 	for _, domain := range unforwarded {
 		delete(status.Forwarded, domain)
 	}
 	for target := range u.iterateDestinations {
 		if since := s.options.Queue.GetDestination(target.domain).DownSince; !since.IsZero() {
-			status.Down[target.domain] = api.Duration(now.Sub(since))
+			status.Down[target.domain] = api.Duration(wallTime.Sub(since))
 		}
 	}
 	for _, tag := range slices.Sorted(maps.Keys(u.exceptions)) {
@@ -118,18 +125,4 @@ func (s *Service) getProgress(reader store.Reader, owner address.Address, ticket
 		return nil, nil
 	}
 	return &progress, err
-}
-
-func encodeHeldGroups(reader store.Reader, u *upload) (encoded [][]byte, err error) {
-	for _, entry := range u.groups {
-		if len(entry.destinations) == 0 {
-			continue
-		}
-		held, err := loadHeldGroup(reader, entry)
-		if err != nil {
-			return nil, err
-		}
-		encoded = append(encoded, api.AppendGroup(nil, held))
-	}
-	return encoded, nil
 }

@@ -37,11 +37,12 @@ type upload struct {
 	identifier
 	// nonce is random, and identifies the upload's claims.
 	nonce uint64
-	// uploadedAt is when holdEnd was set. A clock before it has been set back.
+	// uploadedAt is when holdEnd was set. Both are on the expiry clock.
 	uploadedAt, holdEnd time.Time
 	isStandby           bool
-	// expiresAt is on the expiry clock.
-	expiresAt time.Time
+	expiresAt           time.Time
+	// lacksIDs means that an earlier release has uploaded or stored recipients, which have no IDs.
+	lacksIDs bool
 
 	// isAdvisory means that recordRelays are the AdvisoryRelays of the request.
 	isAdvisory                  bool
@@ -64,7 +65,7 @@ type upload struct {
 	redirects []api.Redirect
 	// exceptions has the last failure of each held recipient that has one, by delivery tag.
 	exceptions map[release.Tag]api.UndeliveredRecipient
-	// attempts has one entry per ticket, for the losses that the queue finds later.
+	// attempts has one entry per ticket, for the positions at which the domains have confirmed it.
 	attempts []attempt
 
 	// needsReport is set by a claim or an own delivery, until two record relays have a report.
@@ -196,8 +197,8 @@ func (u *upload) getDueTime() time.Time {
 	return due
 }
 
-// rebaseHold restarts the hold if the clock has been set back, which would
-// otherwise extend it by the size of the step. It reports whether it did.
+// rebaseHold restarts a hold that begins in the future, and reports whether it did. Earlier
+// releases have stored it on the wall clock, which is ahead by the relay's outages.
 func (u *upload) rebaseHold(now time.Time) bool {
 	if u.uploadedAt.Sub(now) <= RoundInterval {
 		return false
