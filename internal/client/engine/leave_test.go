@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -44,7 +45,9 @@ func TestLeavingKeepsTheMoveOfASibling(t *testing.T) {
 			return d.LeaveClosingRelays(t.Context(), move.Options{})
 		},
 		"after the relay is picked": func(d *testDevice) (move.ChangeResult, error) {
-			return d.Moves.LeaveRelays(t.Context(), []string{"relay1.test"}, "relay2.test", move.Options{})
+			return d.changeList(t.Context(), "", func(ctx context.Context) (*move.SavedChange, error) {
+				return d.Moves.LeaveRelays(ctx, []string{"relay1.test"}, "relay2.test", move.Options{})
+			})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

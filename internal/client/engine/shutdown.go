@@ -209,21 +209,21 @@ func (c *Client) pickRelay(ctx context.Context, suggested []string) (string, err
 
 // LeaveClosingRelays is the method of package client.
 func (c *Client) LeaveClosingRelays(ctx context.Context, options move.Options) (move.ChangeResult, error) {
-	return c.changeList(ctx, "", func(ctx context.Context) (move.ChangeResult, error) {
-		if err := c.refreshAccount(ctx); err != nil {
-			return move.ChangeResult{}, err
+	return c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) {
+		if err := c.Devices.CheckDeviceLinked(ctx); err != nil {
+			return nil, err
 		}
 		a, err := c.Records.ReadAccount()
 		if err != nil {
-			return move.ChangeResult{}, err
+			return nil, err
 		}
 		shutdowns, err := c.fetchShutdowns(ctx)
 		if err != nil {
-			return move.ChangeResult{}, err
+			return nil, err
 		}
 		addresses := a.State.ListAddresses()
 		if hasMoved := len(a.ListMailboxes()) > len(addresses); hasMoved && len(shutdowns.closing) == 0 && shutdowns.haveAllAnswered {
-			return move.ChangeResult{Address: addresses[0], Addresses: addresses, Version: a.State.Version(), State: records.ChangeStateUnchanged}, nil
+			return c.Moves.LeaveRelays(ctx, nil, "", move.Options{})
 		}
 		// A relay that the user is not on yet keeps the number of independent addresses.
 		isUsed := func(domain string) bool { return slices.Contains(listDomains(addresses), domain) }
@@ -231,7 +231,7 @@ func (c *Client) LeaveClosingRelays(ctx context.Context, options move.Options) (
 		if err != nil {
 			index := slices.IndexFunc(shutdowns.suggested, func(domain string) bool { return isUsed(domain) && !slices.Contains(shutdowns.closing, domain) })
 			if index < 0 {
-				return move.ChangeResult{}, err
+				return nil, err
 			}
 			target = shutdowns.suggested[index]
 		}

@@ -22,19 +22,11 @@ func runWithoutVerdict(t *testing.T, text string) simtest.Result {
 	return result
 }
 
-func TestKnownIssueSecondUpdateInABurst(t *testing.T) {
-	for name, text := range map[string]string{
-		"holder's clock is set forward":  offlineMover + "0s move alice new\n2m wrong_clock new 1h\n8m move alice spare",
-		"holder stops before its report": withStandby + "1m crash new relay.outbox.before-report for=30m\n1h sync bob",
-		"holder loses its disk":          withStandby + "1m crash new relay.outbox.before-report for=2m\n13m30s erase new\n1h sync bob",
-		"two addresses drain into one":   offlineMover + "0s add carol second\n20m move alice new\n21m move carol spare\n1h sync bob",
-	} {
-		t.Run(name, func(t *testing.T) {
-			summary := runWithoutVerdict(t, text).Summary
-			copyCount := summary.Counters[check.CounterRepeatedCopies] + summary.Counters[check.CounterMergedCopies]
-			knownissue.ExpectFailure(t, copyCount == 0 && len(summary.SecondSets) == 0, "%d further copies, and the second sets %v", copyCount, summary.SecondSets)
-		})
-	}
+// Each address of a contact gets its own key packet and ID, so that no relay can pair them.
+func TestKnownIssueTwoAddressesDrainIntoOneMailbox(t *testing.T) {
+	summary := runWithoutVerdict(t, offlineMover+"0s add carol second\n20m move alice new\n21m move carol spare\n1h sync bob").Summary
+	copyCount := summary.Counters[check.CounterRepeatedCopies] + summary.Counters[check.CounterMergedCopies]
+	knownissue.ExpectFailure(t, copyCount == 0, "%d further copies", copyCount)
 }
 
 // The contact's former relay becomes silent at the release. The second

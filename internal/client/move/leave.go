@@ -6,25 +6,24 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/client/records"
 )
 
-// LeaveRelays is Move for only the addresses on the domains in left. It changes nothing if
-// another device has already replaced them, and then returns ChangeStateUnchanged.
-func (c *Service) LeaveRelays(ctx context.Context, left []string, domain string, options Options) (ChangeResult, error) {
+// LeaveRelays is SaveMove for only the addresses on the domains in left. It changes nothing if
+// another device has already replaced them, and the result then has ChangeStateUnchanged.
+func (c *Service) LeaveRelays(ctx context.Context, left []string, domain string, options Options) (*SavedChange, error) {
 	isLeft := func(entry address.Address) bool { return slices.Contains(left, entry.Domain()) }
 	if options.RetireLocator {
 		// The old locator keeps its last certificate, which names every current address.
 		current, err := c.ListAddresses()
 		if err != nil {
-			return ChangeResult{}, err
+			return nil, err
 		}
 		if kept := slices.DeleteFunc(current, isLeft); len(kept) > 0 {
-			return ChangeResult{}, fmt.Errorf("the locator is retired only by a move that replaces all addresses; it already names your address %s", kept[0])
+			return nil, fmt.Errorf("the locator is retired only by a move that replaces all addresses; it already names your address %s", kept[0])
 		}
 	}
 	hasEdit := false
-	result, err := c.changeList(ctx, options, func(current []address.Address) listEdit {
+	saved, err := c.changeList(ctx, options, func(current []address.Address) listEdit {
 		removed := slices.DeleteFunc(slices.Clone(current), func(entry address.Address) bool { return !isLeft(entry) })
 		if hasEdit = len(removed) > 0; !hasEdit {
 			return listEdit{subject: current[0]}
@@ -34,8 +33,8 @@ func (c *Service) LeaveRelays(ctx context.Context, left []string, domain string,
 		}
 		return listEdit{addedDomain: domain, removed: removed}
 	})
-	if err == nil && !hasEdit {
-		result.State, result.Problem = records.ChangeStateUnchanged, ""
+	if err == nil {
+		saved.isUnchanged = !hasEdit
 	}
-	return result, err
+	return saved, err
 }

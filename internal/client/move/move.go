@@ -125,6 +125,8 @@ type SavedChange struct {
 	unlock func()
 	// saveErr is set if only the account record has the change.
 	saveErr error
+	// isUnchanged means that there was nothing to save, and that the result says so.
+	isUnchanged bool
 }
 
 // changeList saves the edit that plan returns for the current list.
@@ -169,7 +171,7 @@ func (s *SavedChange) GetResult(ctx context.Context, err error) ChangeResult {
 	result := s.result
 	result.State = records.ChangeStateSaved
 	switch view := s.pass.getView(); {
-	case view.Stage == announce.StageUnchanged:
+	case s.isUnchanged || view.Stage == announce.StageUnchanged:
 		result.State = records.ChangeStateUnchanged
 	case view.IsHeldByDevice:
 		result.Problem = view.Holders[0] + " has no outbox, so this device holds them and must be online to send them"

@@ -85,6 +85,14 @@ func TestBriefFaultOfAHolderRepeatsNothing(t *testing.T) {
 	}
 }
 
+func TestLongFaultOfAHolderRepeatsNothing(t *testing.T) {
+	for name, schedule := range map[string]string{
+		"clock is set forward": offlineMover + "0s move alice new\n2m wrong_clock new 1h\n8m move alice spare",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, schedule, simtest.Options{}) })
+	}
+}
+
 // The holder can read the mark that confirms its batch only after its lease, while the
 // standby reaches the destination throughout.
 func TestUnansweredBatchKeepsTheClaim(t *testing.T) {

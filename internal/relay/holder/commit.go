@@ -52,6 +52,12 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) error {
 	var ready []group
 	now := s.clock.Now()
+	if t.outcome.maySend && t.mayRepeat(now) {
+		// Half of the lease remains for the batches.
+		queryCtx, cancel := context.WithTimeout(ctx, s.clock.ToRealDuration(t.leaseEnd.Sub(now)/2))
+		t.known.delivered = t.known.delivered.Union(s.findStoredRecipients(queryCtx, t.upload, canQueue, now))
+		cancel()
+	}
 	if t.upload.applyEvidence(t.known, now); t.outcome.maySend {
 		ready = slices.DeleteFunc(slices.Clone(t.upload.groups), func(entry group) bool {
 			return !slices.ContainsFunc(entry.destinations, func(target destination) bool { return target.isReady(canQueue, now) })

@@ -82,6 +82,9 @@ func (f *fixture) start() {
 	f.requireNoError(err)
 	f.holder, err = New(ctx, Options{
 		Domain: fixtureDomain, Store: f.store, Queue: f.queue, Records: f, GetEpoch: func() string { return "" },
+		QueryDeliveries: func(context.Context, address.Address, api.DeliveryRequest) (api.DeliveryReport, error) {
+			return api.DeliveryReport{}, nil
+		},
 		Clock: f.clock, ExpiryClock: f.clock, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	})
 	f.requireNoError(err)

@@ -72,6 +72,8 @@ type Options struct {
 	Store   *store.Store
 	Queue   Queue
 	Records Records
+	// QueryDeliveries asks the destinations, and no holder.
+	QueryDeliveries func(ctx context.Context, owner address.Address, request api.DeliveryRequest) (api.DeliveryReport, error)
 	// GetEpoch returns a value that changes when the relay is restored from a backup.
 	GetEpoch func() string
 	// ExpiryClock times holds, leases and the Lifetime, so that no step of the wall clock moves
@@ -334,7 +336,7 @@ func (s *Service) expireUpload(tx *store.Tx, reference []byte) error {
 	if err := deleteUpload(tx, u); err != nil || u.hasNewer || len(u.delivered) == 0 || now.Sub(u.expiresAt) > evidenceLifetime {
 		return err
 	}
-	u.groups, u.attempts, u.adopted, u.exceptions, u.needsReport = nil, nil, u.delivered, nil, false
+	u.groups, u.attempts, u.exceptions, u.needsReport = nil, nil, nil, false
 	s.expiry.Add(tx, now.Add(Lifetime), reference)
 	_, err = s.saveUpload(tx, u, nil)
 	return err

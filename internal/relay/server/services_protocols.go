@@ -81,11 +81,11 @@ func addMailProtocols(config *tls.Config) *tls.Config {
 
 func (s *Server) buildAPIHandler(set *services) *httpd.Handler {
 	set.routes = append(set.routes, httpd.ProgressAPI{Store: s.store, Queue: set.queue, Mailboxes: set.mailboxes, Clock: s.options.Clock, History: set.history}.ListRoutes()...)
+	options := s.buildDeliveriesOptions(set)
+	options.FindHeld = set.holder.FindDeliveries
 	set.routes = append(set.routes, httpd.DeliveriesAPI{
-		Deliveries: deliveries.New(deliveries.Options{
-			Domain: s.config.Domain, Store: s.store, Queue: set.queue, FindStored: set.mailboxes.FindDeliveries, QueryRelay: set.transport.QueryDeliveries,
-		}),
-		Store: s.store, Mailboxes: set.mailboxes, Gate: set.gate, Clock: s.options.Clock,
+		Deliveries: deliveries.New(options),
+		Store:      s.store, Mailboxes: set.mailboxes, Gate: set.gate, Clock: s.options.Clock,
 	}.ListRoutes()...)
 	set.routes = append(set.routes, httpd.ReachabilityAPI{Network: s.options.Network}.ListRoutes()...)
 	return httpd.New(httpd.Options{
