@@ -71,7 +71,7 @@ func (c *Service) admitMember(tx *store.Tx, request admission) error {
 	if err != nil || !found || !state.HasMember(c.Fingerprint()) {
 		return err
 	}
-	if err := addMember(tx, state, request.Joiner, request.RequestedAt); errors.Is(err, errGroupFull) {
+	if err := c.addMember(tx, state, request.Joiner, request.RequestedAt); errors.Is(err, errGroupFull) {
 		return nil
 	} else if err != nil {
 		return err

@@ -132,17 +132,9 @@ func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, messag
 	for _, member := range message.Details.Gossip {
 		isGossiped[member] = true
 	}
-	isBlocked, err := loadBlockPredicate(tx)
-	if err != nil {
-		return err
-	}
-	hasBlockedMember := false
 	for index := range state.Members {
 		member := &state.Members[index]
-		if member.Removed {
-			continue
-		}
-		if member.Fingerprint == c.Fingerprint() {
+		if member.Fingerprint == c.Fingerprint() && !member.Removed {
 			own, err := profile.GetOwnCertificate(tx)
 			if err != nil {
 				return err
@@ -150,36 +142,23 @@ func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, messag
 			member.Address = own.RelayList().Addresses[0]
 			continue
 		}
-		contact, found, err := tx.GetContact(member.Fingerprint)
+		if member.Removed && member.Address == "" {
+			continue
+		}
+		public, err := c.findPublicIdentity(tx, member.Fingerprint)
 		if err != nil {
 			return err
 		}
-		if hasBlockedMember = hasBlockedMember || isBlocked(contact); !found {
+		if !public.isKnown && !member.Removed {
 			content.Headers[group.HeaderLacksKeys] = "1"
 		}
-		if !found || len(contact.Addresses) == 0 || isRemoval {
-			continue
+		isUpdated := public.address != "" && !member.Removed && !isRemoval
+		if isUpdated || public.isOutdated {
+			member.Address = public.address
 		}
-		member.Address = contact.Addresses[0]
-		isDue := isRepeat || message.Details.GossipsAll || isGossiped[member.Fingerprint]
-		if member.PinnedCertificate != nil {
-			contact.Certificate = member.PinnedCertificate
-		} else if !isDue {
-			continue
+		if isUpdated && (isRepeat || message.Details.GossipsAll || isGossiped[member.Fingerprint]) {
+			content.Gossip = append(content.Gossip, pgpmime.Gossip{Address: public.address, Certificate: public.certificate})
 		}
-		key, err := c.ParseCertificate(contact)
-		if err != nil {
-			return err
-		}
-		if list := key.RelayList(); len(list.Addresses) > 0 {
-			member.Address = list.Addresses[0]
-		}
-		if isDue {
-			content.Gossip = append(content.Gossip, pgpmime.Gossip{Address: member.Address, Certificate: key})
-		}
-	}
-	if !hasBlockedMember {
-		content.Headers[group.HeaderAllowsGossip] = "1"
 	}
 	state.EncodeHeaders(content)
 	return nil
@@ -198,8 +177,8 @@ func (c *Service) planGossip(tx *store.Tx, row *store.Message, state *group.Grou
 			versions[member] = contact.Version
 		}
 	}
-	// A message may never arrive if it expires, or if it is too large for a mailbox.
-	isDurable := isSmall && row.ExpiresAt.IsZero() && group.GetRemovedMember(row.Details.Headers) == ""
+	// A message may never arrive if it expires, or if it is too large for a mailbox. A reaction may go to some members only.
+	isDurable := isSmall && row.Kind != store.KindReaction && row.ExpiresAt.IsZero() && group.GetRemovedMember(row.Details.Headers) == ""
 	row.Details.Gossip, row.Details.GossipsAll = state.PlanGossip(versions, row.StoredAt, isDurable)
 	return tx.PutGroup(state)
 }

@@ -93,13 +93,11 @@ func (c *Service) queueEditRepeat(tx *store.Tx, id int64, recipients []profile.F
 		var target store.Message
 		if target, err = c.requireMessage(tx, id); err == nil {
 			row.Text, row.SentAt, row.Details.IsRepeat = target.Text, target.Details.EditedAt, true
-			err = c.queueInChat(tx, &row, nil)
+			err = c.queueInChat(tx, &row, nil, recipients...)
 		}
 	}
 	if errors.Is(err, ErrMessageNotFound) || errors.Is(err, ErrContactBlocked) || errors.Is(err, ErrNotMember) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	return limitRecipients(tx, row.ID, recipients)
+	return err
 }

@@ -53,7 +53,7 @@ func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (Grou
 	state.SetMember(c.Fingerprint(), false, now)
 	err := c.Store.Update(context.Background(), func(tx *store.Tx) error {
 		for _, member := range members {
-			if err := addMember(tx, state, member, now); err != nil {
+			if err := c.addMember(tx, state, member, now); err != nil {
 				return err
 			}
 		}
@@ -65,19 +65,24 @@ func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (Grou
 	return newGroup(state), nil
 }
 
-func addMember(tx *store.Tx, state *group.Group, fingerprint profile.Fingerprint, now time.Time) error {
-	contact, err := contacts.RequireContact(tx, fingerprint)
-	if err != nil {
+func (c *Service) addMember(tx *store.Tx, state *group.Group, fingerprint profile.Fingerprint, now time.Time) error {
+	if _, err := contacts.RequireContact(tx, fingerprint); err != nil {
 		return err
 	}
 	state.SetMember(fingerprint, false, now)
 	if !state.HasMember(fingerprint) || (len(state.Members) > MaxGroupMembers && len(state.ListMembers()) > MaxGroupMembers) {
 		return fmt.Errorf("group %q is full: %w", state.Name, errGroupFull)
 	}
-	if member := state.FindMember(fingerprint); member.Address == "" && len(contact.Addresses) > 0 {
-		member.Address = contact.Addresses[0]
+	return c.setPublicAddress(tx, state.FindMember(fingerprint))
+}
+
+// setPublicAddress gives member an address if they have none, and replaces one that they may be hiding.
+func (c *Service) setPublicAddress(tx *store.Tx, member *group.Member) error {
+	public, err := c.findPublicIdentity(tx, member.Fingerprint)
+	if member.Address == "" || public.isOutdated {
+		member.Address = public.address
 	}
-	return nil
+	return err
 }
 
 // ListGroups returns all groups, ordered by name and then by ID.
@@ -129,7 +134,7 @@ func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.
 		if state.HasMember(member) {
 			return "", nil, fmt.Errorf("%s is already a member of %q", member, state.Name)
 		}
-		if err := addMember(tx, state, member, now); err != nil {
+		if err := c.addMember(tx, state, member, now); err != nil {
 			return "", nil, err
 		}
 		return "Added " + describeMember(state, member) + ".", group.BuildMemberHeaders(member, false), nil
@@ -148,6 +153,9 @@ func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profi
 		if member == c.Fingerprint() {
 			state.FindMember(member).HasLeft = true
 			return "I left the group.", headers, nil
+		}
+		if err := c.setPublicAddress(tx, state.FindMember(member)); err != nil {
+			return "", nil, err
 		}
 		// The member may hold the invite link.
 		return "Removed " + describeMember(state, member) + ".", headers, tx.DeleteInvitation(id)
@@ -223,8 +231,8 @@ func recordGroupState(row *store.Message, state *group.Group) {
 }
 
 // mergeView stores the view of a group that the received row carries. It returns
-// whether the sender may change the group.
-func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, arrivedAt time.Time, isNew bool) (isMember bool, err error) {
+// whether the sender may change the group, and the result of listNewcomers.
+func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, arrivedAt time.Time, isNew bool) (isMember bool, newcomers []profile.Fingerprint, err error) {
 	isRemovedAfterLeaving := false
 	var seenErr error
 	err = c.updateGroup(tx, view.ID, view, func(state *group.Group) {
@@ -236,13 +244,15 @@ func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, a
 		subject := state.FindMember(view.Subject)
 		hasLeft := subject != nil && subject.HasLeft
 		isMember = !state.HasMember(c.Fingerprint()) || state.HasMember(view.Sender)
+		previous := state.ListMembers()
 		state.Merge(view, c.Fingerprint(), arrivedAt, isNew)
+		newcomers = listNewcomers(previous, state, view, c.Fingerprint())
 		isRemovedAfterLeaving = hasLeft && isNew && isMember && view.Subject != view.Sender && !view.HasMember(view.Subject)
 	})
 	if err = errors.Join(err, seenErr); err == nil && isRemovedAfterLeaving {
 		err = tx.DeleteInvitation(view.ID)
 	}
-	return isMember, err
+	return isMember, newcomers, err
 }
 
 // MergeSiblingGroup stores the view of a group that another of the user's devices has. A group
@@ -274,16 +284,6 @@ func (c *Service) updateGroup(tx *store.Tx, id string, view *group.View, merge f
 	}
 	state := previous.Clone()
 	merge(state)
-	// The user's own addition of a member passes on the addresses that the member is hiding.
-	for index := range state.Members {
-		if member := &state.Members[index]; view.Sender != "" && view.Sender != c.Fingerprint() && previous.FindMember(member.Fingerprint) == nil {
-			if pinned, err := contacts.FindPinForNewMember(tx, view, *member); err != nil {
-				return err
-			} else if pinned != nil {
-				member.Pin(pinned)
-			}
-		}
-	}
 	if err := tx.PutGroup(state); err != nil {
 		return err
 	}

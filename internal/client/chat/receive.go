@@ -196,27 +196,6 @@ func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *
 	return row, view
 }
 
-// dropOutdatedGossipPermission edits view, because a message says nothing about the locators that follow its own,
-// nor about members whom its sender had not heard of.
-// It first merges the certificate of a known sender, so that the permission ends a pin that the same message causes.
-func (c *Service) dropOutdatedGossipPermission(tx *store.Tx, view *group.View, received *pgpmime.Received) error {
-	if view.AllowsGossip = view.AllowsGossip && received.Certificate != nil; !view.AllowsGossip {
-		return nil
-	}
-	if state, found, err := tx.GetGroup(view.ID); err != nil || found && !view.IsAwareOfMembers(state) {
-		view.AllowsGossip = false
-		return err
-	}
-	sender, isContact, err := tx.GetContact(view.Sender)
-	if err == nil && isContact && received.Sender.RelayList().Version > sender.Version {
-		sender, err = c.Contacts.MergeCertificate(tx, received.Sender, contacts.SourceChat, nil)
-	}
-	if err == nil {
-		view.AllowsGossip, err = contacts.HasCurrentLocator(received.Certificate, sender)
-	}
-	return err
-}
-
 // discardBlockedMessage leaves a tombstone, so that no copy of the message is shown later. In a
 // group, its list of members and its change of the timer apply, since the user's messages depend on them.
 func (c *Service) discardBlockedMessage(tx *store.Tx, incoming *IncomingMail) error {
@@ -237,11 +216,8 @@ func (c *Service) discardBlockedMessage(tx *store.Tx, incoming *IncomingMail) er
 	if err != nil || !found || !state.HasMember(c.Fingerprint()) {
 		return err
 	}
-	if err := c.dropOutdatedGossipPermission(tx, view, received); err != nil {
-		return err
-	}
 	view.Name, view.IsComplete, view.LacksKeys = "", false, false
-	isMember, err := c.mergeView(tx, row, view, c.getArrivalTime(incoming), tombstone.ID != 0)
+	isMember, _, err := c.mergeView(tx, row, view, c.getArrivalTime(incoming), tombstone.ID != 0)
 	if err != nil || !isMember || tombstone.ID == 0 || !isTimerChange(row) {
 		return err
 	}
@@ -273,11 +249,9 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 		return row, err
 	}
 	isMember := true
+	var newcomers []profile.Fingerprint
 	if view != nil {
-		if err := c.dropOutdatedGossipPermission(tx, view, received); err != nil {
-			return row, err
-		}
-		if isMember, err = c.mergeView(tx, row, view, c.getArrivalTime(incoming), !isDuplicate); err == nil && !isMember && !isDuplicate && group.IsChange(received.Headers) {
+		if isMember, newcomers, err = c.mergeView(tx, row, view, c.getArrivalTime(incoming), !isDuplicate); err == nil && !isMember && !isDuplicate && group.IsChange(received.Headers) {
 			err = keepEarlyChange(tx, view)
 		}
 		if err != nil {
@@ -302,8 +276,11 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if row.Kind == store.KindShown {
 		files = received.Attachments
 	}
-	if err := c.InsertMessage(tx, &row, files); err != nil || !row.Outgoing {
+	if err := c.InsertMessage(tx, &row, files); err != nil {
 		return row, err
+	}
+	if !row.Outgoing {
+		return row, c.introduceUser(tx, row, newcomers)
 	}
 	recipients, unsent, err := c.readRecipients(tx, row, received.Message)
 	if err != nil {
@@ -312,7 +289,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err := c.recordWriting(tx, row, recipients, incoming.ArrivedAt); err != nil || c.Hooks.AdoptMessage == nil {
 		return row, err
 	}
-	firstAddresses, err := readFirstAddresses(tx, row, received.To, view)
+	firstAddresses, err := c.readFirstAddresses(tx, row, received.To, view)
 	if err != nil {
 		return row, err
 	}
@@ -332,7 +309,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 
 // readFirstAddresses returns the start of the relay list that a sibling has used for each recipient of
 // row. to and view are from its mail. See addGroupHeaders for the members that it names otherwise.
-func readFirstAddresses(tx *store.Tx, row store.Message, to []profile.Address, view *group.View) (map[profile.Fingerprint]profile.Address, error) {
+func (c *Service) readFirstAddresses(tx *store.Tx, row store.Message, to []profile.Address, view *group.View) (map[profile.Fingerprint]profile.Address, error) {
 	addresses := make(map[profile.Fingerprint]profile.Address)
 	if view == nil && len(to) == 1 {
 		addresses[row.Contact] = to[0]
@@ -340,12 +317,10 @@ func readFirstAddresses(tx *store.Tx, row store.Message, to []profile.Address, v
 	if view == nil || group.GetRemovedMember(row.Details.Headers) != "" {
 		return addresses, nil
 	}
-	state, err := RequireGroup(tx, view.ID)
-	if err != nil {
-		return nil, err
-	}
 	for _, member := range view.Members {
-		if stored := state.FindMember(member.Fingerprint); stored != nil && stored.PinnedCertificate == nil {
+		if public, err := c.findPublicIdentity(tx, member.Fingerprint); err != nil {
+			return nil, err
+		} else if !public.isOutdated {
 			addresses[member.Fingerprint] = member.Address
 		}
 	}

@@ -159,13 +159,13 @@ func (c *Service) sendInChat(ctx context.Context, build func(*store.Tx) (store.M
 }
 
 // queueInChat is queueMessage after checking that the user may write to the chat.
-func (c *Service) queueInChat(tx *store.Tx, row *store.Message, files []pgpmime.Attachment) error {
+func (c *Service) queueInChat(tx *store.Tx, row *store.Message, files []pgpmime.Attachment, selected ...profile.Fingerprint) error {
 	if row.Group != "" {
 		state, err := c.requireMembership(tx, row.Group)
 		if err != nil {
 			return err
 		}
-		return c.queueMessage(tx, row, files, state)
+		return c.queueMessage(tx, row, files, state, selected...)
 	}
 	contact, err := contacts.RequireContact(tx, row.Contact)
 	if err != nil {
@@ -220,8 +220,8 @@ func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []pr
 
 // queueMessage completes row, which has its chat and its content, and stores it with one
 // delivery per recipient, also for members whose key has not arrived. state is its
-// group, or nil, and is stored too.
-func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime.Attachment, state *group.Group) error {
+// group, or nil, and is stored too. selected, unless empty, limits the recipients.
+func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime.Attachment, state *group.Group, selected ...profile.Fingerprint) error {
 	now := c.Clock.Now()
 	row.Outgoing, row.State, row.StoredAt = true, store.MessageQueued, now
 	row.MessageID = cmp.Or(row.MessageID, pgpmime.NewMessageID())
@@ -246,7 +246,9 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 	if err := c.InsertMessage(tx, row, files); err != nil {
 		return err
 	}
-	recipients := c.listRecipients(*row, state)
+	recipients := slices.DeleteFunc(c.listRecipients(*row, state), func(recipient profile.Fingerprint) bool {
+		return len(selected) > 0 && !slices.Contains(selected, recipient)
+	})
 	for _, recipient := range recipients {
 		if err := c.queueDelivery(tx, *row, recipient); err != nil {
 			return err
@@ -264,15 +266,4 @@ func (c *Service) queueDelivery(tx *store.Tx, row store.Message, recipient profi
 		return err
 	}
 	return tx.AddDelivery(row.ID, recipient)
-}
-
-// limitRecipients removes the other deliveries of a message that has just been queued.
-func limitRecipients(tx *store.Tx, message int64, recipients []profile.Fingerprint) error {
-	keys, err := tx.ListDeliveries(message, false)
-	for _, key := range keys {
-		if err == nil && !slices.Contains(recipients, key.Contact) {
-			err = tx.DeleteNewDelivery(key)
-		}
-	}
-	return err
 }

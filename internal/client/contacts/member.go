@@ -1,7 +1,6 @@
 package contacts
 
 import (
-	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/group"
@@ -9,7 +8,6 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
-	"example.org/vostok/internal/format/locator"
 )
 
 // AddGroupMember makes member a contact, now or when their key arrives. The contact
@@ -45,86 +43,6 @@ func extendForAwaitedKey(tx *store.Tx, certificate *cert.Certificate, edit func(
 		}
 		RecordSighting(contact, awaited.Address, awaited.LastSeen)
 	}, nil
-}
-
-// hasRetiredLocator reports whether the holder has replaced the key of their locator,
-// which they do to hide their new addresses from somebody.
-func hasRetiredLocator(previous, current *cert.Certificate) bool {
-	previousLocator, err := locator.Parse(previous.Locator())
-	if err != nil {
-		return false
-	}
-	currentLocator, err := locator.Parse(current.Locator())
-	return err != nil || currentLocator.Key != previousLocator.Key
-}
-
-// HasCurrentLocator reports whether certificate leads to the current addresses of contact: it is
-// the newest, or contact has not retired its locator.
-func HasCurrentLocator(certificate *cert.Certificate, contact store.Contact) (bool, error) {
-	if certificate.RelayList().Version >= contact.Version {
-		return true, nil
-	}
-	current, err := cert.ParseTrusted(contact.Certificate)
-	if err != nil {
-		return false, err
-	}
-	_, locatorErr := locator.Parse(certificate.Locator())
-	return locatorErr == nil && !hasRetiredLocator(certificate, current), nil
-}
-
-const pinStatePrefix = "pinned_certificate "
-
-// getPinnedCertificate returns the certificate that contact had before they first retired their locator, or nil.
-func getPinnedCertificate(tx *store.Tx, contact profile.Fingerprint) ([]byte, error) {
-	return profile.LoadJSONState[[]byte](tx, pinStatePrefix+contact.String())
-}
-
-// FindPinForNewMember returns the certificate to gossip for a member whom view has brought into a group,
-// or nil for the current one: a member hides nothing from a group that was given their current locator or address.
-func FindPinForNewMember(tx *store.Tx, view *group.View, member group.Member) (*cert.Certificate, error) {
-	encoded, err := getPinnedCertificate(tx, member.Fingerprint)
-	isSender := member.Fingerprint == view.Sender
-	if err != nil || encoded == nil || isSender && view.AllowsGossip {
-		return nil, err
-	}
-	pinned, err := cert.ParseTrusted(encoded)
-	if err != nil {
-		return nil, err
-	}
-	contact, _, err := tx.GetContact(member.Fingerprint)
-	// The sender's own address has not gone to the members whom they block.
-	if err != nil || isSender {
-		return pinned, err
-	}
-	if gossiped := view.FindGossip(member.Fingerprint); gossiped != nil {
-		if isShared, err := HasCurrentLocator(gossiped, contact); err != nil || isShared {
-			return nil, err
-		}
-	}
-	// Not every message of a large group carries gossip.
-	if slices.Index(contact.Addresses, member.Address) != 0 || slices.Contains(pinned.RelayList().Addresses, member.Address) {
-		return pinned, nil
-	}
-	return nil, nil
-}
-
-// pinInGroups keeps later certificates of the holder out of the gossip in their groups.
-func pinInGroups(tx *store.Tx, previous *cert.Certificate) error {
-	pinned, err := getPinnedCertificate(tx, previous.Fingerprint())
-	if err == nil && pinned == nil {
-		err = profile.SaveJSONState(tx, pinStatePrefix+previous.Fingerprint().String(), previous.Bytes())
-	}
-	if err != nil {
-		return err
-	}
-	groups, err := tx.ListGroups()
-	for _, state := range groups {
-		if member := state.FindMember(previous.Fingerprint()); err == nil && member != nil && member.PinnedCertificate == nil {
-			member.Pin(previous)
-			err = tx.PutGroup(state)
-		}
-	}
-	return err
 }
 
 // GetSightingTime returns the time at which a contact counts as seen now. A clock that

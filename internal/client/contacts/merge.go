@@ -55,8 +55,8 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 			return contact, err
 		}
 	}
-	if changed && isContact && hasRetiredLocator(stored, merged) {
-		if err := pinInGroups(tx, stored); err != nil {
+	if changed && isContact {
+		if err := keepPublicCertificate(tx, stored, merged); err != nil {
 			return contact, err
 		}
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"example.org/vostok/internal/client/chat"
@@ -10,7 +11,6 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
-	"example.org/vostok/internal/knownissue"
 )
 
 // composeDelayedMail returns the mail that a group message would be now, for one recipient.
@@ -72,7 +72,7 @@ func TestGossipRevealsNoHiddenAddress(t *testing.T) {
 	}
 }
 
-func TestLaterGroupGossipsAnAddressThatItsCreatorHasShared(t *testing.T) {
+func TestNewMemberOfALaterGroupLearnsAHiddenAddress(t *testing.T) {
 	for creatorIndex, name := range []string{"mover", "other contact"} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 3)
@@ -92,7 +92,7 @@ func TestLaterGroupGossipsAnAddressThatItsCreatorHasShared(t *testing.T) {
 			creator.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
 			syncInTurn(bob)
 			bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
-			syncInTurn(dave)
+			syncInTurn(alice, dave)
 			expected := alice.getCertificate().RelayList().Addresses
 			if contact, err := dave.GetContact(alice.Fingerprint()); err != nil || !slices.Equal(contact.Addresses, expected) {
 				t.Errorf("the new member has the addresses %q, expected %q; error %v", contact.Addresses, expected, err)
@@ -112,19 +112,25 @@ func (d *testDevice) retireLocator(relayIndex int) {
 	requireNoError(d.t, err)
 }
 
-// expectCurrentGossip adds a new user to the group, who must learn the current addresses of mover.
-func (d *testDevice) expectCurrentGossip(groupID string, mover *testDevice) {
+// expectIntroduction adds a new user to the group, who must learn the current addresses of mover once that has synced.
+func (d *testDevice) expectIntroduction(groupID string, mover *testDevice) {
 	d.t.Helper()
 	added := createTestDevice(d.t, d.relays, 1)
 	d.importDevice(added)
 	d.requireGroup(d.AddGroupMember(d.t.Context(), groupID, added.Fingerprint()))
-	added.syncUntilStored("Added " + added.getFirstLogin().Address.String() + ".")
-	if actual, expected := added.listContactAddresses(mover), mover.getCertificate().RelayList().Addresses; !slices.Equal(actual, expected) {
-		d.t.Errorf("the new member has the addresses %q, expected %q", actual, expected)
+	notice := "Added " + added.getFirstLogin().Address.String() + "."
+	mover.syncUntilStored(notice)
+	d.relays.WaitUntil("the new member has the current addresses", func() bool {
+		syncDevices(added)
+		contact, _ := added.GetContact(mover.Fingerprint())
+		return slices.Equal(contact.Addresses, mover.getCertificate().RelayList().Addresses)
+	})
+	if texts := added.listInbox(); !slices.Equal(texts, []string{notice}) {
+		d.t.Errorf("the new member shows %q, expected only the addition", texts)
 	}
 }
 
-func TestLaterGroupGossipsALocatorThatItsCreatorHasShared(t *testing.T) {
+func TestMoverIntroducesThemselvesInALaterGroup(t *testing.T) {
 	for _, trigger := range []string{"creator lists the retired address", "mover adds an address", "mover moves again"} {
 		t.Run(trigger, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 4)
@@ -138,7 +144,8 @@ func TestLaterGroupGossipsALocatorThatItsCreatorHasShared(t *testing.T) {
 			mail := carol.composeDelayedMail(group.ID, bob, func(content *pgpmime.Message) {
 				content.Gossip = []pgpmime.Gossip{{Address: listed, Certificate: alice.getCertificate()}}
 				if trigger == "creator lists the retired address" { // As Delta Chat does.
-					content.To[slices.Index(content.To, listed)], content.Gossip[0].Address = retired, retired
+					index := slices.Index(strings.Fields(content.Headers["chat-group-member-fpr"]), alice.Fingerprint().String())
+					content.To[index], content.Gossip[0].Address = retired, retired
 				}
 			})
 			var err error
@@ -153,12 +160,12 @@ func TestLaterGroupGossipsALocatorThatItsCreatorHasShared(t *testing.T) {
 			_, _, err = carol.Outgoing.SubmitMail(t.Context(), mail)
 			requireNoError(t, err)
 			bob.syncUntilStored("delayed")
-			bob.expectCurrentGossip(group.ID, alice)
+			bob.expectIntroduction(group.ID, alice)
 		})
 	}
 }
 
-func TestMessageThatAnnouncesARetirementAllowsGossip(t *testing.T) {
+func TestMoverIntroducesThemselvesToANewMember(t *testing.T) {
 	for _, trigger := range []string{"existing group", "new group", "newer list precedes the message"} {
 		t.Run(trigger, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 4)
@@ -177,7 +184,7 @@ func TestMessageThatAnnouncesARetirementAllowsGossip(t *testing.T) {
 				bob.importDevice(alice)
 			}
 			bob.syncUntilStored("2")
-			bob.expectCurrentGossip(group.ID, alice)
+			bob.expectIntroduction(group.ID, alice)
 		})
 	}
 }
@@ -203,7 +210,7 @@ func TestGossipOfAnEarlierLocatorKeepsThePin(t *testing.T) {
 	}
 }
 
-func TestKnownIssueNewContactGossipsAHiddenAddress(t *testing.T) {
+func TestNewContactGossipsNoHiddenAddress(t *testing.T) {
 	group, alice, _, mallory := startGroup(t)
 	dave, expected := createTestDevice(t, alice.relays, 1), mallory.listContactAddresses(alice)
 	requireNoError(t, alice.Block(mallory.Fingerprint()))
@@ -214,7 +221,9 @@ func TestKnownIssueNewContactGossipsAHiddenAddress(t *testing.T) {
 	dave.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
 	mallory.syncAndExpectInbox("1", "2")
 	actual := mallory.listContactAddresses(alice)
-	knownissue.ExpectFailure(t, slices.Equal(actual, expected), "the blocked contact has the addresses %q, expected %q", actual, expected)
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the blocked contact has the addresses %q, expected %q", actual, expected)
+	}
 }
 
 // syncUntilStored also works during a hold, when the relays are not settled.
@@ -284,24 +293,75 @@ func TestMessageThatOmitsAMemberAllowsNoGossip(t *testing.T) {
 	}
 }
 
-func TestKnownIssuePinOfAnEarlierReleaseKeepsTheHiddenAddress(t *testing.T) {
+func TestRemovalNoticeReplacesAStoredHiddenAddress(t *testing.T) {
 	group, alice, bob, mallory := startGroup(t)
+	expected := "Removed " + alice.getFirstLogin().Address.String() + "."
 	requireNoError(t, alice.Block(mallory.Fingerprint()))
 	alice.retireLocator(3)
 	bob.importDevice(alice)
-	hidden := alice.getCertificate().RelayList().Addresses[0]
 	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error {
 		state, err := chat.RequireGroup(tx, group.ID)
 		requireNoError(t, err)
-		state.FindMember(alice.Fingerprint()).Address = hidden // dcdf494 stores this beside the pin of a new group.
+		state.FindMember(alice.Fingerprint()).Address = alice.getCertificate().RelayList().Addresses[0]
 		return tx.PutGroup(state)
 	}))
 	bob.requireGroup(bob.RemoveGroupMember(t.Context(), group.ID, alice.Fingerprint()))
-	alice.relays.WaitUntilSettled()
-	syncInTurn(mallory)
-	texts := mallory.listInbox()
-	if len(texts) != 2 {
-		t.Fatalf("the blocked member has %q, expected 2 messages", texts)
+	mallory.syncUntilStored(expected)
+}
+
+func TestMoverIntroducesThemselvesToNobodyWhoMayBeExcluded(t *testing.T) {
+	for _, trigger := range []string{"blocked member", "deleted contact", "stranger's group"} {
+		t.Run(trigger, func(t *testing.T) {
+			group, alice, bob, mallory := startGroup(t)
+			dave, stranger := createTestDevice(t, alice.relays, 1), createTestDevice(t, alice.relays, 1)
+			dave.importDevice(alice)
+			bob.importDevice(dave)
+			stranger.importDevice(alice)
+			stranger.importDevice(dave)
+			expected := dave.listContactAddresses(alice)
+			switch trigger {
+			case "blocked member":
+				requireNoError(t, alice.Block(mallory.Fingerprint()))
+			case "deleted contact":
+				alice.importDevice(dave)
+				requireNoError(t, alice.DeleteContact(dave.Fingerprint()))
+			}
+			alice.retireLocator(3)
+			if alice.relays.WaitUntilSettled(); trigger == "stranger's group" {
+				group = stranger.requireGroup(stranger.CreateGroup("a", alice.Fingerprint(), dave.Fingerprint()))
+				stranger.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			} else {
+				bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
+			}
+			syncInTurn(alice, alice, dave)
+			alice.expectMembership(group.ID, dave, true)
+			if actual := dave.listContactAddresses(alice); !slices.Equal(actual, expected) {
+				t.Errorf("the new member has the addresses %q, expected %q", actual, expected)
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, !slices.Contains(texts, "Removed "+hidden.String()+"."), "the notice names the hidden address")
+}
+
+// Carol reads Alice's message before Bob's addition of Mallory, of which Alice has not heard.
+func TestMessageThatOvertakesTheAdditionOfABlockedContactAllowsNoGossip(t *testing.T) {
+	group, alice, bob, carol := startGroup(t)
+	mallory := createTestDevice(t, alice.relays, 1)
+	alice.importDevice(mallory)
+	bob.importDevice(mallory)
+	expected := alice.getCertificate().RelayList().Addresses
+	requireNoError(t, alice.Block(mallory.Fingerprint()))
+	alice.relays.Stop(1)
+	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, mallory.Fingerprint()))
+	alice.retireLocator(3)
+	alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	carol.syncUntilStored("2")
+	alice.relays.Restart(1)
+	syncInTurn(bob)
+	carol.syncUntilStored("Added " + mallory.getFirstLogin().Address.String() + ".")
+	carol.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
+	mallory.syncUntilStored("3")
+	actual := mallory.listContactAddresses(alice)
+	if !slices.Equal(actual, expected) {
+		t.Errorf("the blocked contact has the addresses %q, expected %q", actual, expected)
+	}
 }

@@ -16,6 +16,5 @@ func (e EarlyView) GetValidView(g *Group) *View {
 		return nil
 	}
 	view.hasTimestamps = e.HasTimestamps
-	view.AllowsGossip = false // The sender may have retired their locator since.
 	return &view
 }

@@ -43,17 +43,6 @@ type Member struct {
 	// GossipedVersion is the version of the member's relay list that this device
 	// last gossiped, or nil if it has not since the member was added.
 	GossipedVersion *uint32 `json:"gossiped_version,omitempty"`
-	// PinnedCertificate, if set, is gossiped instead of the member's current
-	// certificate, which they are hiding from somebody.
-	PinnedCertificate []byte `json:"pinned_certificate,omitempty"`
-}
-
-// Pin makes messages show the member as certificate does, also those that carry no gossip.
-func (m *Member) Pin(certificate *cert.Certificate) {
-	m.PinnedCertificate = certificate.Bytes()
-	if addresses := certificate.RelayList().Addresses; len(addresses) > 0 {
-		m.Address = addresses[0]
-	}
 }
 
 // Group is one device's view of a group.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -35,8 +34,6 @@ const (
 
 	// HeaderLacksKeys asks the members to gossip all keys with their next message.
 	HeaderLacksKeys = "vostok-lacks-keys"
-	// HeaderAllowsGossip says that the sender hides their certificate from no member.
-	HeaderAllowsGossip = "vostok-allows-gossip"
 )
 
 const (
@@ -136,28 +133,9 @@ type View struct {
 	// replaces. Delta Chat does neither.
 	IsCausal bool
 	// IsComplete means that the message lists all members that its sender knows.
-	IsComplete              bool
-	LacksKeys, AllowsGossip bool
-	hasTimestamps           bool
-	gossip                  []pgpmime.Gossip
-}
-
-// FindGossip returns the certificate that the message carries for a member, or nil.
-func (v *View) FindGossip(member cert.Fingerprint) *cert.Certificate {
-	for _, entry := range v.gossip {
-		if entry.Certificate.Fingerprint() == member {
-			return entry.Certificate
-		}
-	}
-	return nil
-}
-
-// IsAwareOfMembers reports whether the sender knew of the latest addition of each current member of state.
-func (v *View) IsAwareOfMembers(state *Group) bool {
-	return !slices.ContainsFunc(state.Members, func(member Member) bool {
-		listed := v.FindMember(member.Fingerprint)
-		return !member.Removed && (listed == nil || listed.Removed && listed.ChangedAt <= member.ChangedAt)
-	})
+	IsComplete    bool
+	LacksKeys     bool
+	hasTimestamps bool
 }
 
 // Decode returns the view of the group that a message from sender carries, or nil
@@ -169,8 +147,8 @@ func Decode(message pgpmime.Message, sender cert.Fingerprint) *View {
 	}
 	view := &View{
 		Group:  Group{ID: headers[headerID], Name: sanitizeName(headers[headerName]), NamedAt: parseTimestamp(headers[headerNameTimestamp])},
-		Sender: sender, SentAt: max(message.Date.Unix(), 0), gossip: message.Gossip,
-		LacksKeys: headers[HeaderLacksKeys] != "", AllowsGossip: headers[HeaderAllowsGossip] != "",
+		Sender: sender, SentAt: max(message.Date.Unix(), 0),
+		LacksKeys: headers[HeaderLacksKeys] != "",
 	}
 	_, view.IsRename = headers[headerNameChanged]
 	fingerprints, timestamps := strings.Fields(headers[headerFingerprints]), strings.Fields(headers[headerTimestamps])

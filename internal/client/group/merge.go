@@ -74,9 +74,6 @@ func (g *Group) Merge(view *View, self cert.Fingerprint, arrivedAt time.Time, is
 	if view.LacksKeys {
 		g.GossipedAt = 0
 	}
-	if sender := g.FindMember(view.Sender); sender != nil && view.AllowsGossip && isNew && sender.PinnedCertificate != nil {
-		sender.PinnedCertificate, sender.GossipedVersion = nil, nil
-	}
 }
 
 // limitTimestamp bounds a received timestamp by the stored one. A copy of a message takes no further step.

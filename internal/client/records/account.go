@@ -135,7 +135,7 @@ func (c *Service) publishAccount(tx *store.Tx, a *announce.Account) error {
 // Certify returns the certificate of state. Every device computes the same one.
 func (c *Service) Certify(state *account.State) (*cert.Certificate, error) {
 	return c.Identity.Certify(cert.RelayList{Addresses: state.ListAddresses(), Version: state.Version()},
-		cert.Notations{Locator: c.deriveLocator(state).Marshal(), Flagged: state.ListFlaggedAddresses(), Salt: state.GetSalt()})
+		cert.Notations{Locator: c.deriveLocator(state).Marshal(), Flagged: state.ListFlaggedAddresses(), Salt: state.GetSalt(), ForbidsGossip: state.LocatorEpoch() != ""})
 }
 
 // InitializeAccount stores the state of a new profile whose relay list is

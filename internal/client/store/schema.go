@@ -27,6 +27,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 	},
 	4: {
 		migrateDomains,
+		migrateGroups,
 	},
 }
 

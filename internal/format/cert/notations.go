@@ -19,6 +19,8 @@ const (
 	// unless that is 0.
 	deliveryNotation        = "id@vostok.example.org"
 	deliveryNotationVersion = 1
+	// noGossipFlag is the flag bit for Notations.ForbidsGossip.
+	noGossipFlag = 1 << 7
 )
 
 // Salt is an input of the IDs of all deliveries to the certificate's owner.
@@ -31,6 +33,9 @@ type Notations struct {
 	// relay list are ignored.
 	Flagged []address.Address
 	Salt    Salt
+	// ForbidsGossip asks the holders not to pass the certificate or its addresses on. It is signed
+	// only beside a flag or a salt.
+	ForbidsGossip bool
 }
 
 // encode omits a notation that has its zero value, so that the certificate of an account from
@@ -50,6 +55,9 @@ func (n Notations) encode(list RelayList) ([]*packet.Notation, error) {
 		}
 	}
 	if flags != 0 || n.Salt != 0 {
+		if n.ForbidsGossip {
+			flags |= noGossipFlag
+		}
 		value := []byte{deliveryNotationVersion, flags}
 		if n.Salt != 0 {
 			value = binary.BigEndian.AppendUint64(value, uint64(n.Salt))
@@ -73,6 +81,12 @@ func (c *Certificate) IsFlagged(mailbox address.Address) bool {
 func (c *Certificate) Salt() Salt {
 	_, salt := c.readDeliveryNotation()
 	return salt
+}
+
+// ForbidsGossip reports whether the owner hides this certificate and its addresses from somebody.
+func (c *Certificate) ForbidsGossip() bool {
+	flags, _ := c.readDeliveryNotation()
+	return flags&noGossipFlag != 0
 }
 
 func (c *Certificate) readDeliveryNotation() (flags byte, salt Salt) {

@@ -1,0 +1,94 @@
+package chat
+
+import (
+	"slices"
+
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/group"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+)
+
+// A user who has retired their locator hides their addresses from somebody, and only their own devices know
+// from whom. No member passes those addresses on, so the user's devices send them to each new member.
+
+// publicIdentity is what a group may learn of a user.
+type publicIdentity struct {
+	// isKnown means that the user is a contact, and isOutdated that they hide their current certificate.
+	isKnown, isOutdated bool
+	// address is empty if there is none, and certificate may then be nil.
+	address     profile.Address
+	certificate *cert.Certificate
+}
+
+func (c *Service) findPublicIdentity(tx *store.Tx, user profile.Fingerprint) (publicIdentity, error) {
+	contact, found, err := tx.GetContact(user)
+	if err != nil || !found {
+		return publicIdentity{}, err
+	}
+	current, err := c.ParseCertificate(contact)
+	if err != nil {
+		return publicIdentity{}, err
+	}
+	shared, err := contacts.SelectGossip(tx, current)
+	public, addresses := publicIdentity{isKnown: true, isOutdated: shared != current, certificate: shared}, contact.Addresses
+	if shared == nil {
+		return public, err
+	}
+	if public.isOutdated {
+		addresses = shared.RelayList().Addresses
+	}
+	if len(addresses) > 0 {
+		public.address = addresses[0]
+	}
+	return public, nil
+}
+
+// listNewcomers returns the members whom view has brought together with the user self, who was in the group
+// previous unless that is empty. It leaves out the additions that the sender only passes on.
+func listNewcomers(previous []profile.Fingerprint, state *group.Group, view *group.View, self profile.Fingerprint) []profile.Fingerprint {
+	switch {
+	case !state.HasMember(self):
+		return nil
+	case !slices.Contains(previous, self):
+		return state.ListMembers()
+	case state.HasMember(view.Subject) && !slices.Contains(previous, view.Subject):
+		return []profile.Fingerprint{view.Subject}
+	}
+	return nil
+}
+
+// introduceUser sends the user's hidden certificate to the newcomers whom the incoming row has brought. It
+// travels with an empty reaction to row, which no program shows. The sender of row must be somebody who gets
+// the user's updates, and no member may be blocked: a newcomer who uses Delta Chat would tell them.
+func (c *Service) introduceUser(tx *store.Tx, row store.Message, newcomers []profile.Fingerprint) error {
+	if len(newcomers) == 0 {
+		return nil
+	}
+	if stored, err := records.LoadAccount(tx); err != nil || stored.State.LocatorEpoch() == "" {
+		return err
+	}
+	state, err := RequireGroup(tx, row.Group)
+	if err != nil {
+		return err
+	}
+	isBlocked, err := loadBlockPredicate(tx)
+	if err != nil {
+		return err
+	}
+	for _, member := range state.ListMembers() {
+		contact, _, err := tx.GetContact(member)
+		contact.Fingerprint = member
+		if err != nil || isBlocked(contact) || contact.IsDeleted() || member == row.Contact && contact.LastSeen.IsZero() {
+			return err
+		}
+	}
+	// All of the user's devices derive one Message-ID.
+	reaction := store.Message{Kind: store.KindReaction, Group: row.Group, Target: row.MessageID, MessageID: c.deriveMessageID("introduction "+row.Group, row.MessageID)}
+	if _, found, err := tx.FindOutgoingMessage(reaction.MessageID); err != nil || found {
+		return err
+	}
+	return c.queueMessage(tx, &reaction, nil, state, newcomers...)
+}
