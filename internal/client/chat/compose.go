@@ -26,6 +26,9 @@ func (c *Service) FilterRecipients(tx *store.Tx, message store.Message, recipien
 	if message.IsDeleted(now) {
 		return nil, nil
 	}
+	if isLate, err := isPastSendDeadline(tx, message, now); err != nil || isLate {
+		return nil, err
+	}
 	if isSuperseded, err := c.isAmendmentSuperseded(tx, message); err != nil || isSuperseded {
 		return nil, err
 	}
@@ -74,6 +77,12 @@ func (c *Service) composeForRecipients(tx *store.Tx, message store.Message, isRe
 	}
 	if changedAt := message.Details.TimerChangedAt; changedAt != 0 {
 		content.Headers[headerTimerChangedAt] = strconv.FormatInt(changedAt, 10)
+	}
+	if stamp := message.Details.Stamp; stamp != 0 {
+		content.Headers[headerStamp] = strconv.FormatInt(stamp, 10)
+	}
+	if err := encodeSendDeadline(tx, message, content.Headers); err != nil {
+		return content, err
 	}
 	maps.Copy(content.Headers, message.Details.Headers)
 	encodeAmendment(&content, message)

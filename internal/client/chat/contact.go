@@ -21,13 +21,31 @@ func (c *Service) DeleteContact(fingerprint profile.Fingerprint) error {
 		if err != nil {
 			return err
 		}
-		deletedAt := slices.MaxFunc([]time.Time{c.Clock.Now(), contact.LastSeen, contact.DeletedAt.Add(time.Millisecond)}, time.Time.Compare)
+		deletedAt, err := c.computeDeletionTime(tx, contact)
+		if err != nil {
+			return err
+		}
 		if err := c.eraseChat(tx, fingerprint, deletedAt, func(store.Message) bool { return true }); err != nil {
 			return err
 		}
 		deletion := ownDeletion{Device: c.GetDeviceID(), DeletedAt: deletedAt.Truncate(time.Millisecond), Cutoff: c.Clock.Now()}
 		return errors.Join(profile.SaveJSONState(tx, formatDeletionStateName(fingerprint), deletion), c.Contacts.Hooks.QueueContactChanges(tx, fingerprint))
 	})
+}
+
+// computeDeletionTime dates a deletion no earlier than anything on this device that can make contact count
+// as seen on a sibling, whose clock may be fast.
+func (c *Service) computeDeletionTime(tx *store.Tx, contact store.Contact) (time.Time, error) {
+	bounds := []time.Time{c.Clock.Now(), contact.LastSeen, contact.DeletedAt.Add(time.Millisecond)}
+	groups, err := tx.ListGroups()
+	for _, state := range groups {
+		if err == nil && state.FindMember(contact.Fingerprint) != nil {
+			var writtenAt time.Time
+			writtenAt, err = tx.GetLastWritingTime(state.ID)
+			bounds = append(bounds, writtenAt)
+		}
+	}
+	return slices.MaxFunc(bounds, time.Time.Compare), err
 }
 
 // maxErasedListSize keeps the ErasedMessages of one contact within a mail, in bytes.

@@ -2,16 +2,36 @@ package chat
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
+)
+
+// A row's position is the time of writing, unless the device knows better than the sender's clock. Stamps order the
+// messages of Vostok devices among each other, and the same way on every device. A message without
+// one is ordered by its parent and by its author's other messages.
+const (
+	headerStamp = "vostok-stamp"
+	// stampBits bounds a stamp. Beyond that, the messages of a chat count as having none.
+	stampBits = 53
 )
 
 // orderWindow is how close by their author's clock two messages must be for that clock to
 // order them. Further apart, the clock may have been corrected in between.
 const orderWindow = time.Hour
 
-// setPosition names the message that a new outgoing row follows, and raises its SentAt to the
+// parseStamp returns 0 for malformed text.
+func parseStamp(text string) int64 {
+	stamp, err := strconv.ParseUint(text, 10, stampBits)
+	if err != nil {
+		return 0
+	}
+	return int64(stamp)
+}
+
+// setPosition stamps a new outgoing row, names the message that it follows, and raises its SentAt to the
 // present and above that of the user's previous one in the chat.
 func setPosition(tx *store.Tx, row *store.Message) error {
 	now := row.StoredAt.Truncate(time.Millisecond)
@@ -20,6 +40,13 @@ func setPosition(tx *store.Tx, row *store.Message) error {
 	latest, _, err := tx.ListNeighbours(probe, orderWindow)
 	if err != nil {
 		return err
+	}
+	lastStamp, err := tx.GetLastStamp(row.GetChat())
+	if err != nil {
+		return err
+	}
+	if stamp := max(now.UnixMilli(), lastStamp+1); stamp < 1<<stampBits {
+		row.Details.Stamp = stamp
 	}
 	bounds := []time.Time{row.SentAt, now}
 	for _, own := range latest {
@@ -38,53 +65,56 @@ func setPosition(tx *store.Tx, row *store.Message) error {
 	return err
 }
 
-// computeSortTime returns the position of a new row in its chat. That is the time of writing,
-// as far as it agrees with what the device knows better than the sender's clock: the row is
-// not from the future, follows the message that its sender had seen, and keeps the order of
-// its author's messages.
+// computeSortTime returns the position of a new row in its chat. row.SortAt, or else row.StoredAt, is the
+// latest time at which it can have been written.
 func computeSortTime(tx *store.Tx, row store.Message) (time.Time, error) {
 	sortAt := row.SentAt
-	if !row.Outgoing && sortAt.Nanosecond() == 0 {
+	if !row.Outgoing && row.Details.Stamp == 0 && sortAt.Nanosecond() == 0 {
 		sortAt = sortAt.Add(time.Second - time.Millisecond) // The fraction is unknown.
 	}
-	lowerTo := func(limit time.Time) {
-		if limit.Before(sortAt) {
-			sortAt = limit
-		}
+	if row.SortAt.IsZero() {
+		row.SortAt = row.StoredAt
 	}
-	raiseTo := func(limit time.Time) {
-		if limit.After(sortAt) {
-			sortAt = limit
-		}
+	getBounds := tx.GetStampBounds
+	if row.Details.Stamp == 0 {
+		getBounds = func(row store.Message) (lower, upper time.Time, err error) { return findAuthorBounds(tx, row) }
 	}
-	lowerTo(row.StoredAt)
+	lower, upper, err := getBounds(row)
+	candidates := []time.Time{clock.Earliest(clock.Earliest(sortAt, row.SortAt), upper), lower}
+	if err != nil || row.Details.Previous == "" {
+		return slices.MaxFunc(candidates, time.Time.Compare), err
+	}
+	parents, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
+	for _, parent := range parents {
+		if parent.Details.Stamp >= row.Details.Stamp {
+			parent.SortAt = parent.SortAt.Add(time.Millisecond)
+		}
+		candidates = append(candidates, parent.SortAt)
+	}
+	return slices.MaxFunc(candidates, time.Time.Compare), err
+}
+
+// findAuthorBounds returns the positions between which row keeps the order of its author's dates. Either may be zero.
+func findAuthorBounds(tx *store.Tx, row store.Message) (lower, upper time.Time, err error) {
 	earlier, later, err := tx.ListNeighbours(row, orderWindow)
 	for _, neighbour := range earlier {
-		raiseTo(neighbour.SortAt)
+		lower = neighbour.SortAt
 	}
 	for _, neighbour := range later {
 		if neighbour.Details.Previous == row.MessageID {
-			lowerTo(neighbour.SortAt.Add(-time.Millisecond))
+			upper = clock.Earliest(upper, neighbour.SortAt.Add(-time.Millisecond))
 		} else if neighbour.SentAt.After(row.SentAt) {
-			lowerTo(neighbour.SortAt)
+			upper = clock.Earliest(upper, neighbour.SortAt)
 		}
 	}
-	if err != nil || row.Details.Previous == "" {
-		return sortAt, err
-	}
-	// The parent comes last, because the author's devices may have different clocks.
-	parents, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
-	for _, parent := range parents {
-		raiseTo(parent.SortAt.Add(time.Millisecond))
-	}
-	return sortAt, err
+	return lower, upper, err
 }
 
 // maxMoveCount bounds the work of moveSuccessors for one message.
 const maxMoveCount = 10_000
 
 // moveSuccessors moves the rows that have overtaken the new row in transit behind it: those that
-// follow it directly or indirectly, and the next ones of their authors.
+// follow it directly or indirectly, and the next ones of their authors. It finds none while all rows have stamps.
 func moveSuccessors(tx *store.Tx, row store.Message) error {
 	var ancestors map[int64]store.Message
 	isOnPath, moveCount := make(map[int64]bool), 0
@@ -100,10 +130,6 @@ func moveSuccessors(tx *store.Tx, row store.Message) error {
 			if _, isAncestor := ancestors[next.ID]; err != nil || isAncestor || isOnPath[next.ID] || moveCount >= maxMoveCount {
 				continue
 			}
-			// The ancestors stay, and so must what their authors wrote before them, unless it names parent.
-			if next.Details.Previous == "" && precedesByAuthor(next, ancestors) {
-				continue
-			}
 			var isMoved bool
 			next.SortAt = parent.SortAt.Add(time.Millisecond)
 			if isMoved, err = tx.RaiseSortTime(next); isMoved {
@@ -114,18 +140,6 @@ func moveSuccessors(tx *store.Tx, row store.Message) error {
 		return err
 	}
 	return moveBehind(row)
-}
-
-// precedesByAuthor reports whether one of others has the author of row and a date up to orderWindow later,
-// and is not sorted before row.
-func precedesByAuthor(row store.Message, others map[int64]store.Message) bool {
-	for _, other := range others {
-		lead := other.SentAt.Sub(row.SentAt)
-		if other.Contact == row.Contact && other.Outgoing == row.Outgoing && lead > 0 && lead <= orderWindow && !other.SortAt.Before(row.SortAt) {
-			return true
-		}
-	}
-	return false
 }
 
 // maxAncestorCount bounds the search for the messages that a sender had seen.

@@ -153,7 +153,7 @@ func decodeRow(received *pgpmime.Received, now time.Time) store.Message {
 		SentAt:    received.Date,
 		StoredAt:  now,
 		Text:      received.Text,
-		Details:   store.MessageDetails{Previous: received.Previous, Timer: received.Timer},
+		Details:   store.MessageDetails{Previous: received.Previous, Stamp: parseStamp(received.Headers[headerStamp]), Timer: received.Timer},
 	}
 	if milliseconds, err := strconv.Atoi(received.Headers[headerMilliseconds]); err == nil && milliseconds >= 0 && milliseconds < 1000 {
 		row.SentAt = row.SentAt.Add(time.Duration(milliseconds) * time.Millisecond)
@@ -186,8 +186,12 @@ func decodeRow(received *pgpmime.Received, now time.Time) store.Message {
 }
 
 // decodeRowAndView returns a nil view for a one-to-one message.
-func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *group.View) {
+func (c *Service) decodeRowAndView(incoming *IncomingMail) (store.Message, *group.View) {
+	received := incoming.Received
 	row, view := decodeRow(received, c.Clock.Now()), group.Decode(received.Message, received.Sender.Fingerprint())
+	if !incoming.ArrivedAt.IsZero() {
+		row.SortAt = incoming.ArrivedAt.Add(time.Second - time.Millisecond) // The fraction is unknown.
+	}
 	if view != nil {
 		if row.Group = view.ID; group.IsChange(received.Headers) {
 			row.ExpiresAt = time.Time{}
@@ -199,8 +203,7 @@ func (c *Service) decodeRowAndView(received *pgpmime.Received) (store.Message, *
 // discardBlockedMessage leaves a tombstone, so that no copy of the message is shown later. In a
 // group, its list of members and its change of the timer apply, since the user's messages depend on them.
 func (c *Service) discardBlockedMessage(tx *store.Tx, incoming *IncomingMail) error {
-	received := incoming.Received
-	row, view := c.decodeRowAndView(received)
+	row, view := c.decodeRowAndView(incoming)
 	tombstone := newTombstone(row, row.MessageID)
 	tombstone.Details.IsDiscarded = true
 	if err := c.InsertMessage(tx, &tombstone, nil); err != nil {
@@ -229,10 +232,11 @@ func (c *Service) discardBlockedMessage(tx *store.Tx, incoming *IncomingMail) er
 // content.
 func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (row store.Message, err error) {
 	received := incoming.Received
-	row, view := c.decodeRowAndView(received)
+	row, view := c.decodeRowAndView(incoming)
 	if row.Contact == c.Fingerprint() {
 		row.Outgoing, row.State, row.Contact = true, store.MessageSubmitted, ""
 		row.Details.Headers = selectStoredHeaders(received.Headers)
+		row.Details.SendDeadline = decodeSendDeadline(row, incoming)
 		if row.Group == "" {
 			if row.Contact, err = cert.ParseFingerprint(received.Headers[HeaderRecipient]); err != nil {
 				return row, nil //nolint:nilerr // Another program that holds the user's key wrote it.
@@ -293,12 +297,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err != nil {
 		return row, err
 	}
-	// The timer of row has started at StoredAt, but on the sending device it started before the copy arrived.
-	hasExpiredOnSender := !row.ExpiresAt.IsZero() && !incoming.ArrivedAt.IsZero() && row.StoredAt.Sub(incoming.ArrivedAt) >= time.Duration(row.Details.Timer)*time.Second
 	for _, recipient := range unsent {
-		if hasExpiredOnSender {
-			break
-		}
 		if err := tx.AdoptDelivery(store.DeliveryKey{Message: row.ID, Contact: recipient}); err != nil {
 			return row, err
 		}

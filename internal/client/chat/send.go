@@ -202,15 +202,12 @@ func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []pr
 		return nil // It outlasts the deletion of the contact, and must not undo that on a sibling.
 	}
 	if row.Group == "" {
-		_, err := c.Contacts.RecordWriting(tx, recipients, sightingInterval, time.Time{})
+		_, err := c.Contacts.RecordWriting(tx, recipients, sightingInterval, time.Time{}, false)
 		return err
 	}
-	// A contact's deletion names no group message of the user, so the sibling's date orders the two.
-	var writtenAt time.Time
-	if !arrivedAt.IsZero() {
-		writtenAt = slices.MaxFunc([]time.Time{row.SentAt, arrivedAt.Add(-maxWritingAge)}, time.Time.Compare)
-	}
-	undeleted, err := c.Contacts.RecordWriting(tx, recipients, sightingInterval, writtenAt)
+	// A contact's deletion is dated no earlier than the user's group messages that precede it.
+	writtenAt := slices.MaxFunc([]time.Time{row.SentAt, arrivedAt.Add(-maxWritingAge)}, time.Time.Compare)
+	undeleted, err := c.Contacts.RecordWriting(tx, recipients, sightingInterval, writtenAt, !arrivedAt.IsZero())
 	if err != nil || len(undeleted) == 0 || !arrivedAt.IsZero() {
 		return err
 	}

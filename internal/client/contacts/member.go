@@ -69,14 +69,16 @@ func (c *Service) GetSightingTime(tx *store.Tx, arrivedAt time.Time) (time.Time,
 
 // RecordWriting is called when the user writes to recipients, who then hold the user's
 // addresses and so need the user's updates. It renews each sighting older than maxAge.
-// writtenAt is zero for now. An earlier writing undoes no deletion since. It returns the contacts
+// writtenAt is zero for now. The writing of a sibling undoes no deletion since. It returns the contacts
 // whose deletion it has undone.
-func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, maxAge time.Duration, writtenAt time.Time) (undeleted []profile.Fingerprint, err error) {
+func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, maxAge time.Duration, writtenAt time.Time, isBySibling bool) (undeleted []profile.Fingerprint, err error) {
 	now, err := c.GetSightingTime(tx, time.Time{})
 	if err != nil {
 		return nil, err
 	}
-	now = clock.Earliest(now, writtenAt)
+	if isBySibling || now.Sub(writtenAt) < maxAge { // Otherwise GetSightingTime has corrected the device's clock.
+		now = clock.Earliest(now, writtenAt)
+	}
 	for _, recipient := range recipients {
 		if err := confirmSighting(tx, recipient); err != nil {
 			return nil, err
@@ -84,7 +86,7 @@ func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, 
 		contact, found, err := tx.GetContact(recipient)
 		switch {
 		case err != nil || recipient == c.Fingerprint():
-		case !writtenAt.IsZero() && !writtenAt.After(contact.DeletedAt):
+		case isBySibling && !writtenAt.After(contact.DeletedAt):
 		case !found:
 			err = tx.PutAwaitedKey(store.AwaitedKey{Fingerprint: recipient, LastSeen: now})
 		case contact.LastSeen.Before(now.Add(-maxAge)):

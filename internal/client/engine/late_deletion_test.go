@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 )
 
 func TestContactsDeletionOfAMessageUndoesNoLaterContactDeletion(t *testing.T) {
@@ -42,4 +45,24 @@ func TestGroupMessageUndoesADeletionWithAFastClock(t *testing.T) {
 	laptop.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
 	syncInTurn(phone)
 	phone.expectContactCount(2)
+}
+
+func TestContactDeletionOutlastsAGroupMessageFromAFastClock(t *testing.T) {
+	group, phone, bob, _ := startGroup(t)
+	laptop := phone.linkSibling()
+	syncInTurn(laptop, phone)
+	phone = phone.openWithClockOffset(48 * time.Hour)
+	laptop = laptop.openWithClockOffset(49 * time.Hour)
+	laptop.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	syncInTurn(phone)
+	phone.expectTexts("1", "2")
+	requireNoError(t, phone.DeleteContact(bob.Fingerprint()))
+	syncInTurn(phone, laptop, phone, laptop)
+	contact, err := profile.Read(laptop.Profile, func(tx *store.Tx) (store.Contact, error) { return contacts.RequireContact(tx, bob.Fingerprint()) })
+	if err != nil || contact.DeletedAt.IsZero() {
+		t.Fatalf("the sibling has not received the deletion, error %v", err)
+	}
+	if !contact.IsDeleted() {
+		t.Error("the sibling keeps the deleted contact")
+	}
 }

@@ -1,14 +1,19 @@
 package engine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
+	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
-	"example.org/vostok/internal/knownissue"
 )
 
 func TestAnswerFollowsItsQuestion(t *testing.T) {
@@ -58,7 +63,7 @@ func TestAmendmentsApplyAfterAClockCorrection(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSlowSiblingMovesAnEarlierMessage(t *testing.T) {
+func TestSlowSiblingMovesNoEarlierMessage(t *testing.T) {
 	bob, carol := certtest.NewUser(t, "bob@relay2.test"), certtest.NewUser(t, "carol@relay2.test")
 	d, start := newOfflineDevice(t, bob, carol), time.Now().Add(-3*time.Hour)
 	receiveAt := func(sender certtest.User, offset time.Duration, id, previous string) {
@@ -69,5 +74,67 @@ func TestKnownIssueSlowSiblingMovesAnEarlierMessage(t *testing.T) {
 	receiveAt(carol, 41*time.Minute, "3", "1")
 	receiveAt(bob, time.Second, "4", "3") // A slow device dates it just after the last own message of its next hour.
 	history := d.describeHistory()
-	knownissue.ExpectFailure(t, history == "1 2 3 4", "history is %q, expected \"1 2 3 4\"", history)
+	if history != "1 2 3 4" {
+		t.Errorf("history is %q, expected \"1 2 3 4\"", history)
+	}
+}
+
+// Bob writes "laptop" on one device, and "first" and "second" on another whose clock is slow.
+func TestConcurrentMessageKeepsTheOrderOfASlowDevice(t *testing.T) {
+	bob, carol := certtest.NewUser(t, "bob@relay2.test"), certtest.NewUser(t, "carol@relay2.test")
+	d, start := newOfflineDevice(t, bob, carol), time.Now().Add(-3*time.Hour)
+	for _, next := range []struct {
+		sender       certtest.User
+		minute       int
+		id, previous string
+	}{{bob, 35, "laptop", ""}, {carol, 36, "concurrent", "laptop"}, {carol, 37, "question", "laptop"}, {bob, -20, "first", "question"}, {bob, -19, "second", "concurrent"}} {
+		message := pgpmime.Message{MessageID: next.id, Previous: next.previous, Headers: map[string]string{"chat-group-id": "abcdefghijk"}}
+		d.receiveDated(next.sender, start.Add(time.Duration(next.minute)*time.Minute), message)
+	}
+	messages, err := d.ListMessages(chat.MessageQuery{Group: "abcdefghijk", SenderOrder: true})
+	if err != nil || len(messages) != 5 {
+		t.Fatalf("the history has %d messages, expected 5; error %v", len(messages), err)
+	}
+	index := slices.IndexFunc(messages, func(message chat.Message) bool { return message.Text == "second" })
+	if index != 4 {
+		t.Errorf("the last message has index %d, expected 4", index)
+	}
+}
+
+// Each writer has read some earlier messages, and its clock may be wrong by a year.
+func TestStampsOrderAChatUnderAnyClocksAndArrival(t *testing.T) {
+	users := []certtest.User{certtest.NewUser(t, "bob@relay2.test"), certtest.NewUser(t, "carol@relay2.test")}
+	offsets := []time.Duration{-365 * 24 * time.Hour, -90 * time.Minute, 0, 5 * time.Minute, 365 * 24 * time.Hour}
+	rapid.Check(t, func(rt *rapid.T) {
+		d, start := seedOfflineDevice(rt, t.TempDir(), users...), time.Now().Add(-time.Minute)
+		defer func() { requireNoError(rt, d.Close()) }()
+		var mails [][]byte
+		var expected []string
+		stamps := map[string]int64{}
+		for index := range 6 {
+			id, date := fmt.Sprint(index+1), start.Add(rapid.SampledFrom(offsets).Draw(rt, "offset")+time.Duration(index)*time.Second)
+			previous := rapid.SampledFrom(append([]string{""}, expected...)).Draw(rt, "previous")
+			stamps[id], expected = max(date.UnixMilli(), stamps[previous]+1), append(expected, id)
+			headers := map[string]string{"chat-group-id": "abcdefghijk", "vostok-stamp": fmt.Sprint(stamps[id]*10 + int64(index))}
+			mails = append(mails, d.buildDated(users[index%2], pgpmime.Message{MessageID: id, Text: id, Date: date, Previous: previous, Headers: headers}))
+		}
+		d.receiveMail(rapid.Permutation(mails).Draw(rt, "order")...)
+		slices.SortStableFunc(expected, func(first, second string) int { return cmp.Compare(stamps[first], stamps[second]) })
+		d.expectHistory(strings.Join(expected, " "))
+	})
+}
+
+func TestMessageFollowsEverythingThatItsWriterHasRead(t *testing.T) {
+	group, alice, bob, carol := startGroup(t)
+	for index, writer := range []*testDevice{bob.openWithClockOffset(3 * time.Hour), carol.openWithClockOffset(-3 * time.Hour), alice} {
+		syncInTurn(writer)
+		writer.sendDraft(chat.Draft{Group: group.ID, Text: fmt.Sprint(index + 2)})
+	}
+	for _, reader := range []*testDevice{alice, bob, carol} {
+		syncInTurn(reader)
+		messages, err := reader.ListMessages(chat.MessageQuery{Group: group.ID, SenderOrder: true})
+		if err != nil || len(messages) != 4 || !slices.IsSortedFunc(messages, func(first, second chat.Message) int { return cmp.Compare(first.Text, second.Text) }) {
+			t.Errorf("messages = %+v, expected 1 to 4; error %v", messages, err)
+		}
+	}
 }

@@ -29,7 +29,7 @@ func (tx *Tx) HasMessage(message Message) (bool, error) {
 
 // GetLastShownMessage returns the last message of chat in the senders' order.
 func (tx *Tx) GetLastShownMessage(chat string) (message Message, found bool, err error) {
-	return getRow(tx, newMessageDecoder(), selectMessages+"WHERE chat = ? AND kind = 0 ORDER BY sort_at DESC, sent_at DESC, id DESC LIMIT 1", chat)
+	return getRow(tx, newMessageDecoder(), selectMessages+"WHERE chat = ? AND kind = 0 ORDER BY sort_at DESC, stamp DESC, sent_at DESC, id DESC LIMIT 1", chat)
 }
 
 // ListNeighbours returns rows of the author and chat of message, by the author's
@@ -47,22 +47,39 @@ func (tx *Tx) ListNeighbours(message Message, window time.Duration) (earlier, la
 	return earlier, later, err
 }
 
-// ListSuccessors returns the keys and times of the rows that should follow message, and are sorted
-// before it: those whose Previous it is, and the next one of its author within window.
-// Only the former have Details.Previous.
+// GetLastStamp returns the greatest MessageDetails.Stamp of chat, or 0.
+func (tx *Tx) GetLastStamp(chat string) (int64, error) {
+	stamp, _, err := getRow(tx, decodeColumn[int64], "SELECT stamp FROM messages WHERE chat = ? AND stamp != 0 ORDER BY stamp DESC LIMIT 1", chat)
+	return stamp, err
+}
+
+// GetStampBounds returns the SortAt of the rows that precede and follow message in the order of the stamps,
+// or zero if there is none. The date and then the arrival break a tie.
+func (tx *Tx) GetStampBounds(message Message) (lower, upper time.Time, err error) {
+	const query = "SELECT sort_at FROM messages INDEXED BY messages_by_stamp WHERE chat = ? AND stamp != 0 AND "
+	arguments := []any{message.GetChat(), message.Details.Stamp, encodeTime(message.SentAt)}
+	before, _, beforeErr := getRow(tx, decodeColumn[int64], query+"(stamp, sent_at) <= (?, ?) ORDER BY stamp DESC, sent_at DESC, id DESC LIMIT 1", arguments...)
+	after, _, err := getRow(tx, decodeColumn[int64], query+"(stamp, sent_at) > (?, ?) ORDER BY stamp, sent_at, id LIMIT 1", arguments...)
+	return decodeTime(before), decodeTime(after), errors.Join(beforeErr, err)
+}
+
+// ListSuccessors returns the keys, times and stamps of the rows that should follow message, and are sorted
+// before it: those whose Previous it is, and the next one of its author within window, if that has no
+// stamp and was stored later.
 func (tx *Tx) ListSuccessors(message Message, window time.Duration) ([]Message, error) {
 	return listRows(tx, func(row rowScanner) (Message, error) {
-		var sentAt, sortAt int64
+		var sentAt int64
 		next := Message{Group: message.Group}
-		err := row.Scan(&next.ID, &next.Contact, &next.Outgoing, &next.MessageID, &sentAt, &sortAt, &next.Details.Previous)
-		next.SentAt, next.SortAt = decodeTime(sentAt), decodeTime(sortAt)
+		err := row.Scan(&next.ID, &next.Contact, &next.Outgoing, &next.MessageID, &sentAt, &next.Details.Stamp)
+		next.SentAt = decodeTime(sentAt)
 		return next, err
-	}, `SELECT id, contact, outgoing, message_id, sent_at, sort_at, ?1 FROM messages INDEXED BY messages_by_previous
-			WHERE details != '' AND details ->> 'previous' = ?1 AND chat = ?2 AND sort_at <= ?3
-		UNION ALL SELECT id, contact, outgoing, message_id, sent_at, sort_at, '' FROM messages WHERE sort_at < ?3 AND id = (
+	}, `SELECT id, contact, outgoing, message_id, sent_at, stamp FROM messages INDEXED BY messages_by_previous
+			WHERE details != '' AND details ->> 'previous' = ?1 AND chat = ?2 AND (sort_at, stamp) <= (?3, ?8)
+		UNION ALL SELECT id, contact, outgoing, message_id, sent_at, stamp FROM messages WHERE sort_at < ?3 AND stamp = 0 AND id > ?9 AND id = (
 			SELECT id FROM messages INDEXED BY messages_by_author
 			WHERE chat = ?2 AND contact = ?4 AND outgoing = ?5 AND sent_at > ?6 AND sent_at <= ?6 + ?7 ORDER BY sent_at LIMIT 1)`,
-		message.MessageID, message.GetChat(), encodeTime(message.SortAt), message.Contact.String(), message.Outgoing, encodeTime(message.SentAt), window.Milliseconds())
+		message.MessageID, message.GetChat(), encodeTime(message.SortAt), message.Contact.String(), message.Outgoing, encodeTime(message.SentAt), window.Milliseconds(),
+		message.Details.Stamp, message.ID)
 }
 
 // RaiseSortTime stores the SortAt of message, unless the stored one is as late.
@@ -118,6 +135,12 @@ func (tx *Tx) ListChatRows(chat string) ([]Message, error) {
 func (tx *Tx) GetLastGroupMessage(sender cert.Fingerprint) (Message, error) {
 	message, _, err := getRow(tx, newMessageDecoder(), selectMessages+"WHERE contact = ? AND group_id != '' ORDER BY id DESC LIMIT 1", sender.String())
 	return message, err
+}
+
+// GetLastWritingTime returns the greatest SentAt of the user's messages to a group, or zero.
+func (tx *Tx) GetLastWritingTime(group string) (time.Time, error) {
+	sentAt, _, err := getRow(tx, decodeColumn[int64], "SELECT coalesce(max(sent_at), 0) FROM messages WHERE chat = ? AND contact = '' AND outgoing = 1", group)
+	return decodeTime(sentAt), err
 }
 
 // HasLaterQueuedMessage reports whether a message after the given one, in its group, awaits its first submission.

@@ -98,6 +98,9 @@ type MessageDetails struct {
 	Headers map[string]string `json:"headers,omitempty"`
 	// Previous is the Message-ID of the last message that the sender had seen.
 	Previous string `json:"previous,omitempty"`
+	// Stamp is the sender's logical clock: it exceeds the stamps of all messages that they had seen in
+	// the chat. It is 0 if their program has none.
+	Stamp int64 `json:"stamp,omitempty"`
 	// Timer is the sender's time after which messages disappear, in seconds. IgnoresTimer
 	// means that its absence says nothing.
 	Timer        uint32 `json:"timer,omitempty"`
@@ -120,6 +123,8 @@ type MessageDetails struct {
 	IsErasedWithContact bool `json:"erased_with_contact,omitempty"`
 	// IsExpiryPostponed means that ExpiresAt has followed a correction of the device's clock.
 	IsExpiryPostponed bool `json:"expiry_postponed,omitempty"`
+	// SendDeadline is when a sibling's message expires on the device that wrote it, by the relay's clock.
+	SendDeadline time.Time `json:"send_deadline,omitzero"`
 	// UptimeAtExpiry is ExpiresAt by the uptime of the system that queued the message.
 	UptimeAtExpiry clock.Uptime `json:"uptime_at_expiry,omitzero"`
 	// EditedAt is the SentAt of the newest edit.
@@ -289,7 +294,7 @@ func (tx *Tx) ScanMessages(filter MessageFilter, visit func(Message) error) erro
 	}
 	order := "id DESC"
 	if filter.SenderOrder {
-		order = "sort_at DESC, sent_at DESC, id DESC"
+		order = "sort_at DESC, stamp DESC, sent_at DESC, id DESC"
 		if chat := cmp.Or(filter.Group, filter.Contact.String()); chat != "" {
 			query = strings.Replace(query, " WHERE", " INDEXED BY messages_in_order WHERE", 1) + " AND chat = ?"
 			arguments = append(arguments, chat)

@@ -28,6 +28,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 	4: {
 		migrateDomains,
 		migrateGroups,
+		migrateStamps,
 	},
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/knownissue"
 )
 
 // sendWithoutKey sends a group message with a timer of 1 hour from a sibling of laptop that lacks erin's key.
@@ -30,22 +29,26 @@ func (d *testDevice) deliverAfterImport(member *testDevice) bool {
 	return slices.Contains(member.listInbox(), "2")
 }
 
-func TestKnownIssueFastSiblingTakesAnUnsentMessageForExpired(t *testing.T) {
+func TestFastSiblingSendsAnUnsentMessage(t *testing.T) {
 	laptop, erin := sendWithoutKey(t)
 	laptop = laptop.openWithClockOffset(61 * time.Minute)
 	syncInTurn(laptop)
-	knownissue.ExpectFailure(t, laptop.deliverAfterImport(erin), "the sibling has not sent the message")
+	if !laptop.deliverAfterImport(erin) {
+		t.Error("the sibling has not sent the message")
+	}
 }
 
-func TestKnownIssueLateSiblingSendsAnExpiredMessage(t *testing.T) {
+func TestLateSiblingSendsNoExpiredMessage(t *testing.T) {
 	laptop, erin := sendWithoutKey(t)
 	laptop.relays.Clock().Jump(55 * time.Minute)
 	syncInTurn(laptop)
 	laptop.relays.Clock().Jump(55 * time.Minute)
-	knownissue.ExpectFailure(t, !laptop.deliverAfterImport(erin), "the sibling has sent the message 50 minutes after its expiry")
+	if laptop.deliverAfterImport(erin) {
+		t.Error("the sibling has sent the message 50 minutes after its expiry")
+	}
 }
 
-func TestKnownIssueLateSiblingRepeatsAnExpiredMessage(t *testing.T) {
+func TestLateSiblingRepeatsNoExpiredMessage(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	laptop := alice.linkSibling()
 	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
@@ -62,5 +65,7 @@ func TestKnownIssueLateSiblingRepeatsAnExpiredMessage(t *testing.T) {
 	}
 	laptop.sendText(bob, "3", chat.MessageStateSubmitted)
 	bob.syncUntilStored("3")
-	knownissue.ExpectFailure(t, !slices.Contains(bob.listInbox(), "2"), "the sibling has repeated the message hours after its expiry")
+	if slices.Contains(bob.listInbox(), "2") {
+		t.Error("the sibling has repeated the message hours after its expiry")
+	}
 }

@@ -1,0 +1,50 @@
+package chat
+
+import (
+	"strconv"
+	"time"
+
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+)
+
+// Each device shows a message for a whole timer period, but none may send it once it has expired on the
+// device that wrote it. headerExpiresAt has that time by the relay's clock, in Unix seconds.
+const headerExpiresAt = "vostok-expires-at"
+
+// encodeSendDeadline leaves the header out if no relay has ever told the time.
+func encodeSendDeadline(tx *store.Tx, row store.Message, headers map[string]string) error {
+	deadline := row.Details.SendDeadline
+	if deadline.IsZero() && !row.ExpiresAt.IsZero() {
+		history, err := profile.LoadJSONState[clockHistory](tx, clockStateName)
+		if err != nil || history.MeasuredAt.IsZero() {
+			return err
+		}
+		deadline = row.ExpiresAt.Add(history.Offset)
+	}
+	if !deadline.IsZero() {
+		headers[headerExpiresAt] = strconv.FormatInt(deadline.Unix()+1, 10)
+	}
+	return nil
+}
+
+// decodeSendDeadline returns the SendDeadline of row, which is incoming from a sibling. Without the header,
+// the timer has started before the arrival.
+func decodeSendDeadline(row store.Message, incoming *IncomingMail) time.Time {
+	if seconds, err := strconv.ParseUint(incoming.Received.Headers[headerExpiresAt], 10, 36); err == nil {
+		return time.Unix(int64(seconds), 0).UTC()
+	}
+	if row.ExpiresAt.IsZero() || incoming.ArrivedAt.IsZero() {
+		return time.Time{}
+	}
+	return incoming.ArrivedAt.Add(time.Duration(row.Details.Timer) * time.Second)
+}
+
+// isPastSendDeadline takes now by the device's clock.
+func isPastSendDeadline(tx *store.Tx, row store.Message, now time.Time) (bool, error) {
+	if row.Details.SendDeadline.IsZero() {
+		return false, nil
+	}
+	history, err := profile.LoadJSONState[clockHistory](tx, clockStateName)
+	return !now.Add(history.Offset).Before(row.Details.SendDeadline), err
+}
