@@ -161,6 +161,9 @@ type DrainRequest struct {
 	// A relay ignores a PUT or DELETE whose version is lower than the greatest
 	// that it has seen for the account, so a stale device reverts nothing.
 	Version uint32 `json:"version"`
+	// StripsIDs removes the delivery IDs from the forwards, so that a sender from whom the
+	// list is hidden cannot recognize ForwardTo by a query.
+	StripsIDs bool `json:"strip_ids,omitempty"`
 }
 
 // Validate checks the forwarding addresses.
@@ -178,6 +181,8 @@ type DrainStatus struct {
 	EndsIn    Duration          `json:"ends_in"`
 	// ClosingDate is that of an announced shutdown. The relay may stop then, whatever EndsIn says.
 	ClosingDate time.Time `json:"closing_date,omitzero"`
+	// Position is the receipt: a relay whose lineage contains it has this drain.
+	Position Position `json:"position,omitzero"`
 	// HasBacklog is true while stored mail waits to be forwarded.
 	HasBacklog bool `json:"has_backlog,omitempty"`
 	// PendingCount counts the forwarded chat that a target has not confirmed yet.

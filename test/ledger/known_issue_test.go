@@ -37,19 +37,6 @@ func TestKnownIssueWrongClockOfTheSecondRelayHidesARollback(t *testing.T) {
 	}))
 }
 
-// Only a successful last fetch restarts the drain, and the device gives that up after 50 failures.
-func TestKnownIssueRelayThatReturnsAfterTheLastFetchGetsNoDrain(t *testing.T) {
-	parsed, err := schedule.Parse(relays + "user alice one offline\nuser bob two offline")
-	if err != nil {
-		t.Fatal(err)
-	}
-	simtest.Run(t, parsed, buildOptions(t, func(r *run) {
-		r.runLateReturn(50)
-		messages := r.listMessages("bob", client.MessageQuery{IncomingOnly: true})
-		knownissue.ExpectFailure(t, len(messages) == 1, "bob has %d messages, expected 1", len(messages))
-	}))
-}
-
 func TestKnownIssueFastSiblingWithTwoAddressesRepeatsLocalChat(t *testing.T) {
 	simulate(t, "user alice one devices=2\nuser bob three\ncontacts alice bob", func(r *run) {
 		r.runSteps(addSecondAddress...)

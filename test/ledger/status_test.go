@@ -50,20 +50,21 @@ func TestFullMailboxIsShownToItsOwnerAndToTheSender(t *testing.T) {
 	})
 }
 
-func TestDrainThatARestoreLostIsReportedAndStartedAgain(t *testing.T) {
+func TestStatusAndSyncRestartADrainThatARestoreHasLost(t *testing.T) {
 	for _, fault := range []string{"restore one", "rollback one"} {
-		t.Run(fault, func(t *testing.T) {
-			simulate(t, offlinePair, func(r *run) {
-				r.runSteps("backup one", "move alice three", "30m", fault, "10s")
-				if status := r.getStatus("alice"); status.Drains[0].Forwarding || status.WaitingFor != client.WaitSync {
-					t.Errorf("status is %+v, expected no forwarding until a sync", status)
+		for _, usesSync := range []bool{false, true} {
+			simulate(t, "user alice one offline\nuser bob two offline", func(r *run) {
+				r.runSteps("import bob alice", "backup one", "move alice three", "30m", fault, "10s")
+				if usesSync {
+					r.runSteps("sync alice")
+				} else if status := r.getStatus("alice"); !status.Drains[0].Forwarding {
+					t.Errorf("%s: status is %+v, expected forwarding", fault, status)
 				}
-				r.runSteps("sync alice")
-				if status := r.getStatus("alice"); !status.Drains[0].Forwarding {
-					t.Errorf("status is %+v after a sync, expected forwarding", status)
-				}
+				// Bob gets no update, and afterwards only a forward has his message.
+				r.runSteps("send bob alice stay=0s", "5m", "destroy one", "sync alice")
+				r.checkReceivedCount("alice", 1)
 			})
-		})
+		}
 	}
 }
 

@@ -38,10 +38,12 @@ func (r *run) runLateReturn(failedSyncCount int) {
 }
 
 func TestRelayThatReturnsAfter30DaysDrains(t *testing.T) {
-	simulate(t, "user alice one offline\nuser bob two offline", func(r *run) {
-		r.runLateReturn(0)
-		r.checkReceivedCount("bob", 1)
-	})
+	for _, failedSyncCount := range []int{0, 50} {
+		simulate(t, "user alice one offline\nuser bob two offline", func(r *run) {
+			r.runLateReturn(failedSyncCount)
+			r.checkReceivedCount("bob", 1)
+		})
+	}
 }
 
 func TestRunningDeviceWaitsDaysForARelayThatReturnsAfter30Days(t *testing.T) {

@@ -38,7 +38,7 @@ type Obligation struct {
 	RequestTimeout time.Duration
 }
 
-// ListObligations returns an entry for each draining address. Each forwards straight to the
+// ListObligations returns the states that the device asserts. Each draining address forwards straight to the
 // current list, so that mail does not depend on the relays in between.
 //
 // A merge or a repair of the list can bring back an address that a device has started to
@@ -48,28 +48,37 @@ func ListObligations(a *announce.Account) (obligations []Obligation) {
 		if !mailbox.Draining && !a.State.MayHaveDrained(mailbox.Address) {
 			continue
 		}
-		goal := ledger.DrainGoal{Request: api.DrainRequest{Version: a.State.RequiredVersion()}, Stop: !mailbox.Draining}
-		if mailbox.Draining && !a.State.IsUnforwarded(mailbox.Address) {
-			goal.Request.ForwardTo = a.State.ListAddresses()
+		goal := ledger.DrainGoal{State: ledger.AddressActive, Request: api.DrainRequest{Version: a.State.RequiredVersion()}}
+		if mailbox.Draining {
+			goal = buildDrainGoal(a, mailbox.Address)
 		}
 		obligations = append(obligations, Obligation{mailbox.Credentials, goal, a.Progress.Drains[mailbox.Address], profile.AccountRequestTimeout})
 	}
-	return append(obligations, listForgottenObligations(a)...)
+	return append(obligations, listEndedObligations(a)...)
 }
 
-// listForgottenObligations returns the drains that the device no longer fetches, and that would
-// go on forwarding to a former list. Each lasts until its relay answers, or an order is mailed.
+func buildDrainGoal(a *announce.Account, owner profile.Address) ledger.DrainGoal {
+	goal := ledger.DrainGoal{State: ledger.AddressDraining, Request: api.DrainRequest{Version: a.State.RequiredVersion()}}
+	if !a.State.IsUnforwarded(owner) {
+		goal.Request.ForwardTo, goal.Request.StripsIDs = a.State.ListAddresses(), a.State.PredatesSalt(owner)
+	}
+	return goal
+}
+
+// listEndedObligations returns the addresses that the device no longer fetches, and whose relay may not have
+// retired them, or would go on forwarding to a former list. The latter lasts until the relay answers, or an order is mailed.
 // No fetch adds such a relay to the skip list, so the request itself has the timeout of a straggler.
-func listForgottenObligations(a *announce.Account) (obligations []Obligation) {
+func listEndedObligations(a *announce.Account) (obligations []Obligation) {
 	for _, owner := range a.State.ListRemovedAddresses() {
 		drain, version := a.Progress.Drains[owner], a.State.RequiredVersion()
-		isOutdated := drain.OrderedVersion < version && (drain.Version < version || drain.Failure.Reason != "")
-		if !drain.Ended || !isOutdated || !drain.EndsAt.After(a.State.GetLatestListTime()) || a.State.IsUnforwarded(owner) {
-			continue
-		}
 		login, _ := a.State.FindCredentials(owner)
-		drain.Ended = false
-		obligations = append(obligations, Obligation{login, ledger.DrainGoal{Request: api.DrainRequest{Version: version, ForwardTo: a.State.ListAddresses()}}, drain, profile.StragglerTimeout})
+		isOutdated := drain.OrderedVersion < version && (drain.Version < version || drain.Failure.Reason != "")
+		if drain.NeedsRetirement() {
+			obligations = append(obligations, Obligation{login, drain.GetRetirementGoal(), drain, profile.StragglerTimeout})
+		} else if drain.Ended && isOutdated && drain.EndsAt.After(a.State.GetLatestListTime()) && !a.State.IsUnforwarded(owner) {
+			drain.Ended = false
+			obligations = append(obligations, Obligation{login, buildDrainGoal(a, owner), drain, profile.StragglerTimeout})
+		}
 	}
 	return obligations
 }
@@ -133,7 +142,7 @@ func (c *Service) ReconcileDrains(ctx context.Context, force bool) (next time.Ti
 
 func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligation Obligation) error {
 	var reply ledger.DrainReply
-	if obligation.Drain.MayEndByFailure() {
+	if obligation.Goal.State == ledger.AddressDraining && obligation.Drain.MayEndByFailure() {
 		offsets := make(map[string]time.Duration)
 		c.Records.SelectClockOffset(ctx, a, offsets)
 		reply.IsDeviceOnline = len(offsets) > 0
@@ -153,8 +162,15 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 		c.LogFailure(ctx, "mail drain order", err)
 		reply.IsOrdered = err == nil
 	}
-	return c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) error {
+	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
+		isRetirement := obligation.Goal.State == ledger.AddressRetired
+		if isRetirement && !a.Progress.Drains[obligation.Login.Address].NeedsRetirement() {
+			return nil // The address was forgotten, or has become a current one.
+		}
 		editDrain(a, obligation.Login.Address, func(drain *ledger.Drain) { drain.ApplyReply(obligation.Goal, reply, now) })
+		if isRetirement && reply.Err == nil && a.Progress.Drains[obligation.Login.Address].Ended { // The relay may have accepted mail until now.
+			return tx.AddClosingMailbox(obligation.Login.Address, obligation.Login.Password)
+		}
 		return nil
 	})
 }
@@ -162,10 +178,14 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 func (c *Service) sendRequest(ctx context.Context, obligation Obligation) (api.DrainStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, obligation.RequestTimeout)
 	defer cancel()
-	if obligation.Goal.Stop {
+	switch obligation.Goal.State {
+	case ledger.AddressActive:
 		return api.DrainStatus{}, c.API.DeleteDrain(ctx, obligation.Login, obligation.Goal.Request.Version)
+	case ledger.AddressRetired:
+		return c.postRetirement(ctx, obligation)
+	default:
+		return c.API.PutDrain(ctx, obligation.Login, obligation.Goal.Request)
 	}
-	return c.API.PutDrain(ctx, obligation.Login, obligation.Goal.Request)
 }
 
 func editDrain(a *announce.Account, owner profile.Address, edit func(*ledger.Drain)) {
@@ -177,39 +197,34 @@ func editDrain(a *announce.Account, owner profile.Address, edit func(*ledger.Dra
 	a.Progress.Drains[owner] = drain
 }
 
-func findDraining(a *announce.Account, owner profile.Address) (Obligation, bool) {
+func findObligation(a *announce.Account, owner profile.Address) (Obligation, bool) {
 	obligations := ListObligations(a)
-	index := slices.IndexFunc(obligations, func(obligation Obligation) bool { return obligation.Login.Address == owner && !obligation.Goal.Stop })
+	index := slices.IndexFunc(obligations, func(obligation Obligation) bool { return obligation.Login.Address == owner })
 	if index < 0 {
 		return Obligation{}, false
 	}
 	return obligations[index], true
 }
 
-// CheckDrain asks the relay of owner what it does, if that address is draining, and makes the
-// request due if the answer differs from the goal. The relay's failure is a profile.RelayFailure.
-func (c *Service) CheckDrain(ctx context.Context, owner profile.Address) error {
+// RepeatDrain asserts the drain of owner again, if that address is draining, because its relay may have
+// lost it while the device was away. The relay's failure is a profile.RelayFailure.
+func (c *Service) RepeatDrain(ctx context.Context, owner profile.Address) error {
 	a, err := c.Records.ReadAccount()
 	if err != nil {
 		return err
 	}
-	if a.Progress.Drains[owner].HasTimedOut() {
-		return c.restartDrain(ctx, a, owner)
-	}
-	asked, found := findDraining(a, owner)
-	if !found || asked.Drain.IsUnsupported() {
+	asked, found := findObligation(a, owner)
+	if !found || !a.Progress.Drains[owner].IsAsserted(asked.Goal) {
 		return nil
 	}
-	requestCtx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
-	defer cancel()
-	status, requestErr := c.API.GetDrain(requestCtx, asked.Login)
+	status, requestErr := c.sendRequest(ctx, asked)
 	return c.Records.UpdateAccount(context.WithoutCancel(ctx), func(tx *store.Tx, a *announce.Account, now time.Time) (err error) {
 		editDrain(a, owner, func(drain *ledger.Drain) {
 			// A request that has ended meanwhile has the later answer.
-			if !drain.At.Equal(asked.Drain.At) {
+			if !drain.At.Equal(asked.Drain.At) || drain.Ended {
 				return
 			}
-			if failure := drain.ApplyCheck(asked.Goal, status, requestErr, now); failure != nil {
+			if failure := drain.ApplyRepeat(asked.Goal, status, requestErr, now); failure != nil {
 				err = profile.RelayFailure{Err: failure}
 			} else if *drain != asked.Drain {
 				tx.NotifyWatcher()
@@ -219,34 +234,34 @@ func (c *Service) CheckDrain(ctx context.Context, owner profile.Address) error {
 	})
 }
 
-// restartDrain makes the request of a drain that has timed out due again, if the relay of owner
-// is back and can forward.
-func (c *Service) restartDrain(ctx context.Context, a *announce.Account, owner profile.Address) error {
-	login, _ := a.State.FindCredentials(owner)
-	requestCtx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
-	defer cancel()
-	if _, err := c.API.GetDrain(requestCtx, login); err != nil && !api.HasCode(err, api.CodeNotFound) {
-		return profile.RelayFailure{Err: err}
+// NoteRemoval is for a relay that drains owner or has retired it. If that is a current address,
+// the relay has lost the end of a drain, which is therefore due again.
+func (c *Service) NoteRemoval(ctx context.Context, owner profile.Address) error {
+	a, err := c.Records.ReadAccount()
+	if err != nil {
+		return err
 	}
-	return c.Records.UpdateAccount(context.WithoutCancel(ctx), func(tx *store.Tx, a *announce.Account, _ time.Time) error {
-		delete(a.Progress.Drains, owner)
+	if obligation, found := findObligation(a, owner); !found || obligation.Goal.State != ledger.AddressActive {
+		return nil
+	}
+	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
+		editDrain(a, owner, func(drain *ledger.Drain) { drain.IsDue = true })
 		tx.NotifyWatcher()
 		return nil
 	})
 }
 
-// ReopenOrders is for a current relay that may have lost the orders that it was to deliver,
-// or the end of a drain.
+// ReopenOrders is for a current relay that may have lost the orders that it was to deliver.
 func ReopenOrders(a *announce.Account) {
 	for _, obligation := range ListObligations(a) {
-		if obligation.Drain.Failure.Reason != "" || obligation.Goal.Stop {
-			editDrain(a, obligation.Login.Address, func(drain *ledger.Drain) { drain.Version, drain.OrderedVersion = 0, 0 })
+		if obligation.Drain.Failure.Reason != "" && obligation.Goal.State == ledger.AddressDraining {
+			editDrain(a, obligation.Login.Address, func(drain *ledger.Drain) { drain.IsDue, drain.OrderedVersion = !drain.Ended, 0 })
 		}
 	}
 }
 
-// ForgetAddress makes this device stop fetching a draining address. Its relay keeps
-// forwarding until the drain ends.
+// ForgetAddress makes this device stop fetching a removed address, and stop asserting its retirement.
+// Its relay keeps forwarding until the drain ends.
 func (c *Service) ForgetAddress(ctx context.Context, text string) error {
 	owner, err := address.Parse(text)
 	if err != nil {
@@ -258,7 +273,8 @@ func (c *Service) ForgetAddress(ctx context.Context, text string) error {
 		if err := errors.Join(loadErr, err); err != nil {
 			return err
 		}
-		if !slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool { return mailbox.Address == owner && mailbox.Draining }) {
+		isFetched := slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool { return mailbox.Address == owner && mailbox.Draining })
+		if drain := stored.Progress.Drains[owner]; !isFetched && !drain.NeedsRetirement() && !drain.IsWatched() {
 			return fmt.Errorf("%s is %w", owner, ErrNotDraining)
 		}
 		editDrain(&stored.Account, owner, func(drain *ledger.Drain) { drain.StopFetching(c.Records.GetCorrectedTime(&stored.Account)) })

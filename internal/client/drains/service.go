@@ -1,4 +1,4 @@
-// Package drains asks the relays of removed addresses to forward their mail.
+// Package drains asserts the state of each address that the account has removed: draining, and then retired.
 package drains
 
 import (

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ func TestFailuresAfterTheLoginGiveUpNoClosingMailbox(t *testing.T) {
 		reader.Close()
 		return reader, nil
 	}
-	for range maxClosingFailures {
+	for range 50 {
 		if err := bob.syncMailbox(t.Context(), closing, openAndDisconnect); err == nil {
 			t.Fatal("a closed connection was fetched")
 		}
@@ -51,4 +52,30 @@ func TestAddressThatWasSuspendedFor30DaysIsFetched(t *testing.T) {
 	}
 	applyAction(server.AccountResume)
 	bob.syncAndExpectInbox("during the suspension")
+}
+
+func TestClosingMailboxOnADeadRelayIsTriedWithBackoffUntilItReturns(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	alice.sendText(bob, "last", chat.MessageStateSubmitted)
+	relays.WaitUntilSettled()
+	relays.Stop(1)
+	login := bob.getFirstLogin()
+	closing := store.Mailbox{Address: login.Address, Password: login.Password, Draining: true, Closing: true}
+	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.PublishAccount([]byte{0}, nil) }))
+	for range 60 {
+		relays.Clock().Jump(25 * time.Hour)
+		if err := bob.syncMailbox(t.Context(), closing, bob.openMailbox); err == nil {
+			t.Fatal("a stopped relay was fetched, or was not tried after a day")
+		}
+	}
+	requireNoError(t, bob.syncMailbox(t.Context(), closing, func(context.Context, store.Mailbox) (*mailboxReader, error) {
+		return nil, errors.New("the device has connected during its backoff")
+	}))
+	relays.Restart(1)
+	relays.Clock().Jump(25 * time.Hour)
+	requireNoError(t, bob.syncMailbox(t.Context(), closing, bob.openMailbox))
+	bob.waitForInbox("last")
+	if mailboxes, err := profile.Read(bob.Profile, (*store.Tx).ListMailboxes); err != nil || len(mailboxes) != 0 {
+		t.Errorf("ListMailboxes = %v, %v, expected none", mailboxes, err)
+	}
 }

@@ -224,21 +224,3 @@ func TestMailboxIsFetchedOnceMoreAfterItsDrain(t *testing.T) {
 		return err == nil && len(mailboxes) == 1
 	})
 }
-
-func TestClosingMailboxOnADeadRelayIsGivenUp(t *testing.T) {
-	relays, _, bob := startChat(t, 2)
-	relays.Stop(1)
-	closing := store.Mailbox{Address: bob.getFirstLogin().Address, Draining: true, Closing: true}
-	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.PublishAccount([]byte{0}, nil) }))
-	for attempt := range maxClosingFailures {
-		if mailboxes, err := profile.Read(bob.Profile, (*store.Tx).ListMailboxes); err != nil || len(mailboxes) != 1 {
-			t.Fatalf("before attempt %d: %v, %v", attempt, mailboxes, err)
-		}
-		if err := bob.syncMailbox(t.Context(), closing, bob.openMailbox); err == nil {
-			t.Fatal("a stopped relay was fetched")
-		}
-	}
-	if mailboxes, err := profile.Read(bob.Profile, (*store.Tx).ListMailboxes); err != nil || len(mailboxes) != 0 {
-		t.Errorf("after the last attempt: %v, %v", mailboxes, err)
-	}
-}

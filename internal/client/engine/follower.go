@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
@@ -17,9 +18,6 @@ import (
 // may be permanently down.
 var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
 
-// closingBackoff spreads maxClosingFailures attempts over weeks.
-var closingBackoff = clock.Backoff{Initial: drainingBackoff.Initial, Max: 24 * time.Hour}
-
 // follower does the work of Run on one mailbox: it stores mail as it arrives,
 // acknowledges it, and monitors the mail that went out through the address.
 type follower struct {
@@ -28,6 +26,8 @@ type follower struct {
 	stop    context.CancelFunc
 
 	acknowledger, monitor *profile.Task
+	// lastFetch is the only task of a closing mailbox.
+	lastFetch *profile.Task
 
 	// isDraining can change while the connection lasts. mailbox.Draining is not set.
 	isDraining atomic.Bool
@@ -79,9 +79,10 @@ func (c *Client) startFollower(ctx context.Context, mailbox store.Mailbox, worke
 		return task
 	}
 	if mailbox.Closing {
-		startTask("fetch closing mailbox", func(ctx context.Context) (time.Time, error) {
-			return time.Time{}, c.syncMailbox(ctx, mailbox, c.openMailbox)
-		}).Wake()
+		f.lastFetch = startTask("fetch closing mailbox", func(ctx context.Context) (time.Time, error) {
+			return c.syncClosingMailbox(ctx, mailbox, c.openMailbox)
+		})
+		f.lastFetch.Wake()
 		return f
 	}
 	monitor := c.Outgoing.NewMonitor(mailbox)
@@ -92,7 +93,7 @@ func (c *Client) startFollower(ctx context.Context, mailbox store.Mailbox, worke
 		}
 		isNewConnection := f.needsSurvey.Swap(false)
 		if isNewConnection && f.isDraining.Load() {
-			if err := c.checkDrain(ctx, mailbox.Address); err != nil {
+			if err := c.repeatDrain(ctx, mailbox.Address); err != nil {
 				return time.Time{}, err
 			}
 		}
@@ -116,7 +117,7 @@ func getFollowerKey(mailbox store.Mailbox) store.Mailbox {
 func (f *follower) getBackoff() clock.Backoff {
 	switch {
 	case f.mailbox.Closing:
-		return closingBackoff
+		return ledger.LastFetchBackoff
 	case f.isDraining.Load():
 		return drainingBackoff
 	}
@@ -125,6 +126,9 @@ func (f *follower) getBackoff() clock.Backoff {
 
 func (f *follower) wake(topics store.Topics) {
 	if f.mailbox.Closing {
+		if topics&store.TopicOther != 0 { // The relay may have answered again.
+			f.lastFetch.Wake()
+		}
 		return
 	}
 	if topics&store.TopicProgress != 0 {

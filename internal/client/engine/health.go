@@ -58,7 +58,7 @@ func (c *Client) inspectRelays(ctx, requestCtx context.Context) (inspection, err
 	for index, mailbox := range mailboxes {
 		requests.Go(func() {
 			if mailbox.Draining {
-				if failures[index] = c.Drains.CheckDrain(requestCtx, mailbox.Address); failures[index] != nil {
+				if failures[index] = c.Drains.RepeatDrain(requestCtx, mailbox.Address); failures[index] != nil {
 					return
 				}
 			}

@@ -30,10 +30,6 @@ const (
 	presenceInterval = 24 * time.Hour
 )
 
-// maxClosingFailures is how often the login to a mailbox may fail after the
-// end of its drain. It is a count, so that a wrong clock cannot cut it short.
-const maxClosingFailures = 50
-
 // mailboxReader is a connection to a mailbox with its position.
 type mailboxReader struct {
 	*fetch.Session
@@ -42,6 +38,9 @@ type mailboxReader struct {
 	lastUID    uint32
 	hasFetched bool
 }
+
+// mailboxOpener is openMailbox, possibly with a timeout.
+type mailboxOpener func(context.Context, store.Mailbox) (*mailboxReader, error)
 
 // openMailbox connects to a mailbox. If the relay has lost the history that the
 // cursor refers to, the mailbox is read from the start, and the deduplication
@@ -63,6 +62,9 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
 	if err = c.detectRestore(ctx, reader, progress); err == nil {
 		err = errors.Join(c.detectProfileCopy(ctx, reader), c.detectReturnedCopies(ctx, reader, progress))
+	}
+	if err == nil && session.IsRemoved() {
+		err = c.Drains.NoteRemoval(ctx, mailbox.Address)
 	}
 	if err != nil {
 		session.Close()
@@ -112,39 +114,36 @@ func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
 
 // syncMailbox stores the new mail of mailbox, asks for the progress of the mail that
 // went through it, and acknowledges.
-func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open func(context.Context, store.Mailbox) (*mailboxReader, error)) error {
-	reader, err := c.fetchMailbox(ctx, mailbox, open)
-	hasUnfetchedMail := false
-	if err == nil && mailbox.Closing {
-		defer reader.Close()
-		hasUnfetchedMail, err = reader.HasUnfetchedMail(ctx)
+func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open mailboxOpener) error {
+	if mailbox.Closing {
+		_, err := c.syncClosingMailbox(ctx, mailbox, open)
+		return err
 	}
+	reader, err := c.fetchMailbox(ctx, mailbox, open)
 	if err != nil {
 		return errors.Join(fmt.Errorf("fetch mail of %s: %w", mailbox.Address, err), c.recordFetchFailure(ctx, mailbox.Address, err))
-	} else if !mailbox.Closing {
-		context.AfterFunc(ctx, reader.Close) // The remaining requests use its connection.
 	}
+	context.AfterFunc(ctx, reader.Close) // The remaining requests use its connection.
+	return c.reportFetch(ctx, mailbox, reader)
+}
+
+// reportFetch makes the requests that follow the fetch of reader.
+func (c *Client) reportFetch(ctx context.Context, mailbox store.Mailbox, reader *mailboxReader) error {
 	c.LogFailure(ctx, "ask for the shutdown notice", c.recoverNotice(ctx, mailbox.Address))
-	err = errors.Join(c.checkDrain(ctx, mailbox.Address), c.Outgoing.NewMonitor(mailbox).Survey(ctx))
+	err := errors.Join(c.repeatDrain(ctx, mailbox.Address), c.Outgoing.NewMonitor(mailbox).Survey(ctx))
 	if err == nil {
 		_, err = c.acknowledgeMail(reader.PinRequests(ctx), mailbox, 0)
-	}
-	if hasUnfetchedMail {
-		err = errors.Join(err, fmt.Errorf("fetch mail of %s: the relay has a message that it has not served yet", mailbox.Address))
-	} else if mailbox.Closing {
-		// Without the acknowledgement, the relay only keeps the mail longer.
-		err = errors.Join(err, c.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteClosingMailbox(mailbox.Address) }))
 	}
 	return err
 }
 
 // fetchMailbox returns an open reader at the end of mailbox. A relay that finds damage in the
 // middle of a message can only close the connection, so each position gets a second one.
-func (c *Client) fetchMailbox(ctx context.Context, mailbox store.Mailbox, open func(context.Context, store.Mailbox) (*mailboxReader, error)) (*mailboxReader, error) {
+func (c *Client) fetchMailbox(ctx context.Context, mailbox store.Mailbox, open mailboxOpener) (*mailboxReader, error) {
 	for failedAfterUID := int64(-1); ; {
 		reader, err := open(ctx, mailbox)
 		if err != nil {
-			return nil, errors.Join(err, c.recordLoginFailure(ctx, mailbox, err))
+			return nil, err
 		}
 		if _, err = c.fetchNewMail(ctx, reader); err == nil {
 			return reader, nil
@@ -156,29 +155,9 @@ func (c *Client) fetchMailbox(ctx context.Context, mailbox store.Mailbox, open f
 	}
 }
 
-// checkDrain follows each login, because the relay may have lost the drain while it was away.
-func (c *Client) checkDrain(ctx context.Context, owner profile.Address) error {
-	return c.DropRelayFailure(ctx, "check drain", c.Drains.CheckDrain(ctx, owner))
-}
-
-// recordLoginFailure gives up a closing mailbox that cannot be opened. A refusal is final unless the
-// drain has timed out, which it also does during a suspension of the account.
-func (c *Client) recordLoginFailure(ctx context.Context, mailbox store.Mailbox, cause error) error {
-	if !mailbox.Closing || ctx.Err() != nil || errors.Is(cause, store.ErrDatabase) {
-		return nil
-	}
-	return c.Store.Update(ctx, func(tx *store.Tx) error {
-		failureCount, err := tx.RecordClosingFailure(mailbox.Address)
-		if err != nil || (failureCount < maxClosingFailures && !errors.Is(cause, fetch.ErrLoginRefused)) {
-			return err
-		}
-		if failureCount < maxClosingFailures {
-			if stored, err := records.LoadAccount(tx); err != nil || stored.Progress.Drains[mailbox.Address].HasTimedOut() {
-				return err
-			}
-		}
-		return tx.DeleteClosingMailbox(mailbox.Address)
-	})
+// repeatDrain follows each login, because the relay may have lost the drain while it was away.
+func (c *Client) repeatDrain(ctx context.Context, owner profile.Address) error {
+	return c.DropRelayFailure(ctx, "repeat drain", c.Drains.RepeatDrain(ctx, owner))
 }
 
 // fetchNewMail stores the mail beyond the position of reader, and returns its size

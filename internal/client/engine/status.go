@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/drains"
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -294,7 +295,7 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (St
 func listDrains(a *announce.Account, failures map[profile.Address]error) []DrainStatus {
 	statuses := []DrainStatus{}
 	for _, obligation := range drains.ListObligations(a) {
-		if obligation.Goal.Stop {
+		if obligation.Goal.State != ledger.AddressDraining {
 			continue
 		}
 		drain, owner := obligation.Drain, obligation.Login.Address

@@ -64,6 +64,7 @@ type Session struct {
 	// deviceCursors has the arguments of XCURSORS.
 	deviceCursors string
 	epoch         string
+	isRemoved     bool
 	listing       listing
 	// hasQuarantinedMail is set by XQUARANTINED.
 	hasQuarantinedMail bool
@@ -154,6 +155,8 @@ func (s *Session) applyCode(name, arguments string) {
 		s.deviceCursors = arguments
 	case "XQUARANTINED":
 		s.hasQuarantinedMail = true
+	case "XREMOVED":
+		s.isRemoved = true
 	case "XEPOCH":
 		s.epoch = arguments
 	}
@@ -186,6 +189,9 @@ func (s *Session) hasExtension() bool {
 // UIDValidity identifies the UID sequence of the mailbox. UIDs that were seen under another
 // value mean nothing in this session.
 func (s *Session) UIDValidity() uint32 { return readLocked(s, &s.uidValidity) }
+
+// IsRemoved reports whether a Vostok relay drains the address, or has retired it.
+func (s *Session) IsRemoved() bool { return readLocked(s, &s.isRemoved) }
 
 // Epoch changes when a Vostok relay may have lost state. Other relays have none.
 func (s *Session) Epoch() string { return readLocked(s, &s.epoch) }

@@ -2,10 +2,8 @@ package ledger
 
 import (
 	"errors"
-	"slices"
 	"time"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 )
@@ -25,10 +23,14 @@ var orderedBackoff = clock.Backoff{Initial: 10 * time.Minute, Max: drainBackoff.
 
 // Drain is what one device knows about the drain of an address. Its JSON form is stored.
 type Drain struct {
-	// Version is the list version of the last request, and At is its time. It is 0 if
-	// the relay turned out not to follow that request.
+	// Version is the list version of the last request, and At is its time. It stays
+	// once the drain has ended, so that the former relay learns of no later change.
 	Version uint32    `json:"version"`
 	At      time.Time `json:"at"`
+	// IsDue is true if the relay may have lost that request.
+	IsDue bool `json:"due,omitempty"`
+	// Receipt is in the lineage of a relay that has the drain, or has retired the address.
+	Receipt api.Position `json:"receipt,omitzero"`
 	// EndsAt is zero until the relay has confirmed the drain.
 	EndsAt time.Time `json:"ends_at,omitzero"`
 	// ClosingDate is that of the relay's shutdown, or zero.
@@ -47,6 +49,8 @@ type Drain struct {
 	Unanswered time.Duration `json:"unanswered,omitempty"`
 	// Failure is set if the last request failed.
 	Failure DrainFailure `json:"failure,omitzero"`
+	// LastFetch has the failed connections of the fetch that follows the end.
+	LastFetch FetchFailures `json:"last_fetch,omitzero"`
 }
 
 // DrainFailure is an uninterrupted series of failed requests.
@@ -55,11 +59,22 @@ type DrainFailure struct {
 	Count  int    `json:"count,omitempty"`
 }
 
-// DrainGoal is what the relay of an address should do now.
+// AddressState is what the relay of an address does with its mail.
+type AddressState int
+
+// The states of an address.
+const (
+	AddressDraining AddressState = iota
+	// AddressActive is asserted for a current address that a device may have started to drain.
+	AddressActive
+	// AddressRetired is asserted after the drain, without targets or password.
+	AddressRetired
+)
+
+// DrainGoal is the state that the relay of an address should have now.
 type DrainGoal struct {
+	State   AddressState
 	Request api.DrainRequest
-	// Stop is true for a current address that a device may have started to drain.
-	Stop bool
 }
 
 func (d Drain) isFailing() bool { return d.Failure.Reason != "" }
@@ -77,13 +92,15 @@ func (d Drain) NeedsDevice(goal DrainGoal) bool {
 // a failed request is due at once.
 func (d Drain) ComputeDueTime(goal DrainGoal, force bool, now time.Time) time.Time {
 	switch {
-	case d.Version < goal.Request.Version || now.Before(d.At) || force && d.isFailing() && (d.OrderedVersion < goal.Request.Version || now.Sub(d.At) >= time.Minute):
+	case goal.State == AddressRetired:
+		return d.computeRetirementTime(now)
+	case d.Version < goal.Request.Version || d.IsDue || now.Before(d.At) || force && d.isFailing() && (d.OrderedVersion < goal.Request.Version || now.Sub(d.At) >= time.Minute):
 		return now
 	case d.isFailing() && d.OrderedVersion >= goal.Request.Version && len(goal.Request.ForwardTo) > 0:
 		return d.At.Add(orderedBackoff.ComputeBound(d.Failure.Count - 1))
 	case d.isFailing():
 		return d.At.Add(drainBackoff.ComputeBound(d.Failure.Count - 1))
-	case goal.Stop:
+	case goal.State == AddressActive:
 		return time.Time{}
 	case d.IsUnsupported():
 		return clock.Earliest(d.EndsAt, d.At.Add(maxCountedGap/2))
@@ -116,19 +133,25 @@ type DrainReply struct {
 // ApplyReply records the outcome of a request. Only the relay's answer, or 30 days of
 // requests without one, end a drain.
 func (d *Drain) ApplyReply(goal DrainGoal, reply DrainReply, now time.Time) {
+	if goal.State == AddressRetired {
+		d.applyRetirementReply(reply, now)
+		return
+	}
 	previous, err := *d, reply.Err
-	d.Version, d.At, d.Unanswered, d.Failure = goal.Request.Version, now, 0, DrainFailure{}
+	d.Version, d.At, d.IsDue, d.Unanswered, d.Failure = goal.Request.Version, now, false, 0, DrainFailure{}
 	if err == nil || reply.IsOrdered {
 		d.OrderedVersion = d.Version
 	}
-	if err != nil && (previous.Unanswered > 0 || previous.isFailing()) {
+	if err != nil && !d.Ended && (previous.Unanswered > 0 || previous.isFailing()) {
 		d.Unanswered = previous.Unanswered + min(max(now.Sub(previous.At), 0), maxCountedGap)
 	}
 	switch {
-	case goal.Stop && (err == nil || errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeRetired)):
+	case goal.State == AddressActive && (err == nil || errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeRetired)):
 		*d = Drain{Version: d.Version, At: now}
 	case err == nil:
-		d.applyStatus(reply.Status, now)
+		if d.applyStatus(reply.Status, now); !d.Ended { // A forgotten address is not watched.
+			d.Receipt = reply.Status.Position
+		}
 		d.Ended = d.Ended || reply.Status.EndsIn == 0
 	case api.HasCode(err, api.CodeRetired):
 		d.Ended, d.Unanswered = true, 0
@@ -138,7 +161,7 @@ func (d *Drain) ApplyReply(goal DrainGoal, reply DrainReply, now time.Time) {
 		d.EndsAt, d.Ended = now.Add(drainDuration-d.Unanswered), d.Ended || d.Unanswered >= drainDuration
 	default:
 		d.Failure = DrainFailure{Reason: err.Error(), Count: previous.Failure.Count + 1}
-		d.Ended = d.Ended || !goal.Stop && reply.IsDeviceOnline && d.Unanswered >= drainDuration
+		d.Ended = d.Ended || goal.State == AddressDraining && reply.IsDeviceOnline && d.Unanswered >= drainDuration
 	}
 }
 
@@ -150,34 +173,31 @@ func (d *Drain) applyStatus(status api.DrainStatus, now time.Time) {
 	d.Forwarding, d.Problem, d.ClosingDate = len(status.ForwardTo) > 0, status.Problem, status.ClosingDate.UTC()
 }
 
-// ApplyCheck compares goal with the drain that the relay has, and makes the request due if
-// that differs. It returns err unless err is an answer.
-func (d *Drain) ApplyCheck(goal DrainGoal, status api.DrainStatus, err error, now time.Time) error {
+// IsAsserted reports whether the request of goal was made, so that a login to the mailbox repeats it.
+func (d Drain) IsAsserted(goal DrainGoal) bool {
+	return goal.State == AddressDraining && d.Version == goal.Request.Version && !d.Ended && !d.IsUnsupported()
+}
+
+// ApplyRepeat records the outcome of the request that a login has repeated. It returns err unless err is
+// an answer. If nothing has changed, d stays as it is.
+func (d *Drain) ApplyRepeat(goal DrainGoal, status api.DrainStatus, err error, now time.Time) error {
 	switch {
 	case errors.Is(err, api.ErrUnsupported):
 		return nil
-	case api.HasCode(err, api.CodeNotFound) || api.HasCode(err, api.CodeRetired):
-		d.Version, d.OrderedVersion, d.Forwarding, d.Problem, d.EndsAt = 0, 0, false, "", time.Time{}
-		return nil
-	case err != nil:
+	case err != nil && !api.HasCode(err, api.CodeRetired):
 		return err
 	}
-	d.applyStatus(status, now)
-	d.OrderedVersion = goal.Request.Version
-	isTarget := func(target address.Address) bool { return slices.Contains(status.ForwardTo, target) }
-	if slices.ContainsFunc(goal.Request.ForwardTo, func(target address.Address) bool { return !isTarget(target) }) {
-		d.Version, d.OrderedVersion = 0, 0
+	previous := *d
+	d.ApplyReply(goal, DrainReply{Status: status, Err: err}, now)
+	if d.At = previous.At; d.Receipt.Epoch == previous.Receipt.Epoch {
+		d.Receipt = previous.Receipt
 	}
-	// A repeated request also makes the relay try a target again that has refused.
-	if status.Problem != "" || len(status.ForwardTo) != len(goal.Request.ForwardTo) {
-		d.Version = 0
-	}
-	d.Unanswered, d.Failure = 0, DrainFailure{}
 	return nil
 }
 
-// StopFetching sets Ended. A drain that was ordered only by mail is taken to last drainDuration from now.
+// StopFetching sets Ended, and ends the assertion of the retirement. A drain that was ordered only by mail is taken to last drainDuration from now.
 func (d *Drain) StopFetching(now time.Time) {
+	d.IsDue, d.Receipt, d.Unanswered = false, api.Position{}, 0
 	if d.Ended = true; d.EndsAt.IsZero() && d.OrderedVersion != 0 {
 		d.EndsAt = now.Add(drainDuration)
 	}

@@ -23,24 +23,58 @@ func checkDueTime(t *testing.T, drain Drain, goal DrainGoal, current, expected t
 	}
 }
 
-func TestDrainIsRequestedAgainOnlyIfItDiffers(t *testing.T) {
+func TestRepeatedRequestChangesOnlyWhatTheRelayHasChanged(t *testing.T) {
 	var drain Drain
 	checkDueTime(t, drain, forwardToSecond, now, now)
-	drain.ApplyReply(forwardToSecond, DrainReply{Status: runningDrain}, now)
-	if err := drain.ApplyCheck(forwardToSecond, runningDrain, nil, now); err != nil || drain.NeedsDevice(forwardToSecond) {
-		t.Errorf("a confirmed drain gives %v and needs a device", err)
+	status := runningDrain
+	status.Position = api.Position{Epoch: 1, Sequence: 5}
+	drain.ApplyReply(forwardToSecond, DrainReply{Status: status}, now)
+	confirmed := drain
+	status.Position.Sequence++
+	if err := drain.ApplyRepeat(forwardToSecond, status, nil, now.Add(time.Second)); err != nil || drain != confirmed || drain.NeedsDevice(forwardToSecond) {
+		t.Errorf("a repeat gives %v and %+v, expected %+v", err, drain, confirmed)
+	}
+	if err := drain.ApplyRepeat(forwardToSecond, api.DrainStatus{}, errUnreachable, now); err == nil || drain != confirmed {
+		t.Errorf("a failed repeat gives %v and %+v, expected the failure and %+v", err, drain, confirmed)
 	}
 	checkDueTime(t, drain, forwardToSecond, now, now.Add(30*day))
 
-	for name, check := range map[string]DrainReply{
-		"lost":            {Err: api.Errorf(api.CodeNotFound, "no drain")},
-		"outdated target": {Status: api.DrainStatus{ForwardTo: []address.Address{first}, EndsIn: runningDrain.EndsIn}},
-	} {
-		checked := drain
-		if err := checked.ApplyCheck(forwardToSecond, check.Status, check.Err, now); err != nil || !checked.NeedsDevice(forwardToSecond) {
-			t.Errorf("%s: the check gives %v and %+v, expected a drain that needs a device", name, err, checked)
-		}
-		checkDueTime(t, checked, forwardToSecond, now, now)
+	// The relay had lost the drain, and has started it again.
+	status.Position.Epoch++
+	if err := drain.ApplyRepeat(forwardToSecond, status, nil, now.Add(day)); err != nil || drain.Receipt != status.Position {
+		t.Errorf("a repeat gives %v and the receipt %v, expected %v", err, drain.Receipt, status.Position)
+	}
+	checkDueTime(t, drain, forwardToSecond, now, now.Add(31*day))
+}
+
+func TestRetirementIsDueUntilTheRelayAnswersAndAfterItsLoss(t *testing.T) {
+	goal, receipt := DrainGoal{State: AddressRetired, Request: api.DrainRequest{Version: 2}}, api.Position{Epoch: 1, Sequence: 5}
+	drain := Drain{Version: 2, At: now, Ended: true, Unanswered: drainDuration, Failure: DrainFailure{Reason: "unreachable"}}
+	for range 100 {
+		drain.ApplyReply(goal, DrainReply{Err: errUnreachable}, now)
+	}
+	if checkDueTime(t, drain, goal, now, now.Add(time.Hour)); !drain.NeedsRetirement() {
+		t.Fatal("failures have ended the assertion")
+	}
+	foreign := drain
+	if foreign.ApplyReply(goal, DrainReply{Err: api.ErrUnsupported}, now); foreign.NeedsRetirement() || foreign.IsWatched() {
+		t.Errorf("after the answer of another server the drain is %+v", foreign)
+	}
+	if version := drain.GetRetirementGoal().Request.Version; version != 0 {
+		t.Errorf("a drain that has timed out retires its address with version %d", version)
+	}
+	if drain.ApplyReply(goal, DrainReply{}, now); drain != (Drain{}) {
+		t.Errorf("after the relay's return the drain is %+v, expected a new one", drain)
+	}
+	drain = Drain{Version: 2, At: now, Ended: true, Receipt: receipt}
+	if drain.ApplyLineage(api.Lineage{{Epoch: 2}, receipt}); drain.NeedsRetirement() {
+		t.Error("a restart has made the retirement due")
+	}
+	if drain.ApplyLineage(api.Lineage{{Epoch: 3}, {Epoch: 1, Sequence: 4}}); !drain.NeedsRetirement() || drain.GetRetirementGoal().Request.Version != 2 {
+		t.Errorf("after a rollback the drain is %+v, expected a due retirement of version 2", drain)
+	}
+	if drain.StopFetching(now); drain.NeedsRetirement() || drain.IsWatched() {
+		t.Errorf("a forgotten drain is %+v", drain)
 	}
 }
 

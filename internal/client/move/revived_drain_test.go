@@ -9,11 +9,17 @@ import (
 	"example.org/vostok/internal/simtest"
 )
 
-// A merge keeps the draining address, whose relay then returns to a backup that has the drain.
+// A merge keeps the draining address, whose relay then returns to a backup or a disk that has the drain.
 // No device connects before that drain retires the address.
 func TestReturningDeviceReactivatesAnAddressThatARevivedDrainHasRetired(t *testing.T) {
-	const steps = "0s add alice.0 new\n20m sync alice.1\n21m sync alice.1\n22m partition alice.1 for=5m\n23m remove alice.1 new stay=0s\n24m remove alice.0 old stay=0s\n" +
-		"25m backup old\n30m online alice.0 for=30m\n30m online alice.1 for=30m\n70m restore old\n80m jump 15d\n90m jump 16d\n2h send bob alice\n130m online alice.0 for=30m"
+	for _, fault := range []string{"restore", "rollback"} {
+		t.Run(fault, func(t *testing.T) { checkReactivation(t, fault) })
+	}
+}
+
+func checkReactivation(t *testing.T, fault string) {
+	steps := "0s add alice.0 new\n20m sync alice.1\n21m sync alice.1\n22m partition alice.1 for=5m\n23m remove alice.1 new stay=0s\n24m remove alice.0 old stay=0s\n" +
+		"25m backup old\n30m online alice.0 for=30m\n30m online alice.1 for=30m\n70m " + fault + " old\n80m jump 15d\n90m jump 16d\n2h send bob alice\n130m online alice.0 for=30m"
 	runScriptWithoutVerdict(t, twoDevices+steps, func(w *simtest.World) {
 		time.Sleep(170 * time.Minute)
 		if addresses := getStatus(t, w, "alice.0").Addresses; len(addresses) != 1 || addresses[0].Domain() != w.GetDomain("old") {

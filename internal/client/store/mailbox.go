@@ -130,12 +130,12 @@ func (tx *Tx) SetDeviceLinks(owner address.Address, links []string) error {
 	return err
 }
 
-// RecordClosingFailure records that a closing mailbox could not be read, and
-// returns how often that has happened.
-func (tx *Tx) RecordClosingFailure(owner address.Address) (failureCount int, err error) {
-	failureCount, _, err = getRow(tx, decodeColumn[int],
-		"UPDATE mailboxes SET failure_count = failure_count + 1 WHERE address = ? RETURNING failure_count", owner.String())
-	return failureCount, err
+// AddClosingMailbox makes the device read the mailbox of a former address once more, and notifies the watcher.
+func (tx *Tx) AddClosingMailbox(owner address.Address, password string) error {
+	tx.NotifyWatcher()
+	_, err := tx.execute(`INSERT INTO mailboxes (address, password, draining, closing, list_index) VALUES (?, ?, 1, 1, 0)
+		ON CONFLICT (address) DO NOTHING`, owner.String(), password)
+	return err
 }
 
 // DeleteClosingMailbox forgets the mailbox of owner if it is closing, and

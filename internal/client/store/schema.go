@@ -29,6 +29,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 		migrateDomains,
 		migrateGroups,
 		migrateStamps,
+		migrateLastFetch,
 	},
 }
 

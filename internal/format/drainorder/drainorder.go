@@ -1,9 +1,10 @@
-// Package drainorder is the format of a drain request that travels as mail.
+// Package drainorder is the format of the signed state of an address.
 //
 // A device that cannot reach its old relay puts the field from [FormatField] in
 // a mail to the old address. Its new relay then retries the delivery, and can
-// neither alter the order nor log in with it. The old relay uses [Parse] and
-// [Order.Verify]. docs/protocol.md is the specification.
+// neither alter the order nor log in with it. After the drain, a device posts the result
+// of [SignRetirement]. The old relay uses [Parse] or [Decode], and [Order.Verify].
+// docs/protocol.md is the specification.
 package drainorder
 
 import (
@@ -32,10 +33,12 @@ const (
 	maxHeaderBytes = 16 << 10
 )
 
-// Order asks the relay of Address to act as on a PUT of DrainRequest.
+// Order asks the relay of Address to act as on a PUT of DrainRequest, or to retire the address.
 type Order struct {
 	Address address.Address `json:"address"`
 	api.DrainRequest
+	// IsRetired leaves only the Version of DrainRequest in use.
+	IsRetired bool `json:"retired,omitempty"`
 
 	content, signature []byte
 }
@@ -52,15 +55,29 @@ func DerivePublicKey(login api.Credentials) ed25519.PublicKey {
 	return derivePrivateKey(login).Public().(ed25519.PublicKey)
 }
 
-// FormatField returns the signed header field, with its final CRLF.
-func FormatField(login api.Credentials, request api.DrainRequest) ([]byte, error) {
-	content, err := json.Marshal(Order{Address: login.Address, DrainRequest: request})
+func signOrder(login api.Credentials, order Order) ([]byte, error) {
+	order.Address = login.Address
+	content, err := json.Marshal(order)
 	if err != nil {
 		return nil, err
 	}
 	signature := ed25519.Sign(derivePrivateKey(login), append([]byte(signatureContext), content...))
+	return slices.Concat([]byte{formatVersion}, signature, content), nil
+}
+
+// SignRetirement returns the order that retires the address of login as of the list version.
+func SignRetirement(login api.Credentials, version uint32) ([]byte, error) {
+	return signOrder(login, Order{DrainRequest: api.DrainRequest{Version: version}, IsRetired: true})
+}
+
+// FormatField returns the signed header field, with its final CRLF.
+func FormatField(login api.Credentials, request api.DrainRequest) ([]byte, error) {
+	signed, err := signOrder(login, Order{DrainRequest: request})
+	if err != nil {
+		return nil, err
+	}
 	field := []byte(fieldName + ":")
-	for line := range slices.Chunk(base64.StdEncoding.AppendEncode(nil, slices.Concat([]byte{formatVersion}, signature, content)), lineLength) {
+	for line := range slices.Chunk(base64.StdEncoding.AppendEncode(nil, signed), lineLength) {
 		field = slices.Concat(field, []byte(" "), line, []byte("\r\n"))
 	}
 	return field, nil
@@ -83,7 +100,15 @@ func Parse(message []byte) (order Order, found bool) {
 		return Order{}, false
 	}
 	value, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(parsed.Header.Get(fieldName)), ""))
-	if err != nil || len(value) <= ed25519.SignatureSize || value[0] != formatVersion {
+	if err != nil {
+		return Order{}, false
+	}
+	return Decode(value)
+}
+
+// Decode returns the unverified order in value. isValid is false if it is malformed or has another format version.
+func Decode(value []byte) (order Order, isValid bool) {
+	if len(value) <= ed25519.SignatureSize || value[0] != formatVersion {
 		return Order{}, false
 	}
 	order.signature, order.content = value[1:1+ed25519.SignatureSize], value[1+ed25519.SignatureSize:]
@@ -93,7 +118,15 @@ func Parse(message []byte) (order Order, found bool) {
 	return order, true
 }
 
-// Verify reports whether the order from Parse is signed by key, which may be empty.
+// Verify reports whether the order from Parse or Decode is signed by key, which may be empty.
 func (o Order) Verify(key ed25519.PublicKey) bool {
 	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, append([]byte(signatureContext), o.content...), o.signature)
+}
+
+// ComputeProof returns the answer to the order signed that only a holder of key can give. The key is
+// published nowhere, and cannot be recovered from a signature.
+func ComputeProof(key ed25519.PublicKey, signed []byte) []byte {
+	mac := hmac.New(sha256.New, key)
+	mac.Write(signed)
+	return mac.Sum(nil)
 }

@@ -7,6 +7,8 @@
 // stays valid along a chain, and a loop ends at the first mailbox that
 // recognizes the message. The mailbox keeps its own copy until the drain ends, or
 // until it needs the room.
+//
+// Start at address_state.go, where every change that an owner makes is decided.
 package drain
 
 import (
@@ -112,7 +114,7 @@ func New(options Options) *Service {
 		s.prefetches.Store(owner, s.prefetchBacklog(ctx, owner, nil))
 	})
 	options.Mailboxes.SetForwarder(s)
-	options.Mailboxes.OnChat(s.applyOrder)
+	options.Mailboxes.OnChat(s.applyMailedOrder)
 	options.Queue.HandleResults(queue.KindDrain, s.recordOutcomes)
 	options.Queue.HandleResults(queue.KindForwardedSlices, s.recordSliceOutcomes)
 	return s
@@ -126,31 +128,6 @@ func (s *Service) Run(ctx context.Context) error {
 	scanner.Go(func() { s.preloadRoutes(ctx); s.runLossScans(ctx) })
 	scanner.Go(func() { s.runClaimScans(ctx) })
 	return s.timers.Run(ctx)
-}
-
-// Start starts the drain of owner, or replaces its targets. A new target gets
-// all mail that the mailbox holds, and one that stays what it has refused. A request
-// with an outdated version changes nothing.
-func (s *Service) Start(ctx context.Context, owner address.Address, request api.DrainRequest) (status api.DrainStatus, err error) {
-	if err := request.Validate(); err != nil {
-		return status, api.Errorf(api.CodeInvalidRequest, "%v", err)
-	}
-	prefetched := s.prefetchBacklog(ctx, owner, request.ForwardTo)
-	err = s.update(ctx, owner, func(tx *store.Tx, current *state) error {
-		if request.Version >= current.version {
-			current.version, current.isOverride = request.Version, false
-			if err := s.setForwarding(tx, current, request.ForwardTo); err != nil {
-				return err
-			}
-			if err := s.forwardBacklog(tx, current, prefetched); err != nil {
-				return err
-			}
-		}
-		status, err = s.describeState(tx, current)
-		return err
-	})
-	crashpoint.Reach("relay.drain.after-start")
-	return status, err
 }
 
 // setForwarding leaves the backlog to the caller.
@@ -176,39 +153,12 @@ func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []addres
 	return nil
 }
 
-// Stop ends the drain of owner, if there is one, and keeps the account. A
-// request with an outdated version changes nothing.
-func (s *Service) Stop(ctx context.Context, owner address.Address, version uint32) error {
-	return s.options.Accounts.UpdateForMove(ctx, func(tx *store.Tx) error {
-		if err := errors.Join(s.undoRetirement(tx, owner, version), s.checkNotRetired(tx, owner)); err != nil {
-			return err
-		}
-		return s.modifyState(tx, owner, func(current *state) error {
-			if version < current.version {
-				return nil
-			}
-			current.version = version
-			return s.stopForwarding(tx, current)
-		})
-	})
-}
-
 func (s *Service) stopForwarding(tx *store.Tx, current *state) error {
 	if !current.isActive() {
 		return nil
 	}
 	current.startedAt, current.endsAt, current.targets, current.isOverride = time.Time{}, time.Time{}, nil, false
 	return s.options.Mailboxes.SetDraining(tx, current.owner, false)
-}
-
-// update lets modify change the drain of an account that is not retired.
-func (s *Service) update(ctx context.Context, owner address.Address, modify func(*store.Tx, *state) error) error {
-	return s.options.Accounts.UpdateForMove(ctx, func(tx *store.Tx) error {
-		if err := s.checkNotRetired(tx, owner); err != nil {
-			return err
-		}
-		return s.modifyState(tx, owner, func(current *state) error { return modify(tx, current) })
-	})
 }
 
 func (s *Service) checkNotRetired(reader store.Reader, owner address.Address) error {
@@ -235,6 +185,7 @@ func (s *Service) GetStatus(ctx context.Context, owner address.Address) (status 
 		status, err = s.describeState(reader, current)
 		return err
 	})
+	status.Position = s.options.Store.GetPosition()
 	return status, err
 }
 

@@ -179,7 +179,7 @@ func TestAddressRetiresAfterThirtyDaysAndKeepsUnfetchedMail(t *testing.T) {
 	if len(notifications) != 1 || bytes.Contains(notifications[0], []byte(f.third.Address)) {
 		t.Fatalf("sender got %q, expected one notification without the new address", notifications)
 	}
-	if err := f.API().DeleteDrain(t.Context(), f.first, 3); !api.HasCode(err, api.CodeRetired) {
+	if err := f.API().DeleteDrain(t.Context(), f.first, 2); !api.HasCode(err, api.CodeRetired) {
 		t.Fatalf("stopping the drain returned %v, expected retired", err)
 	}
 	if status := f.GetStatus(0); status.Drains != 0 {

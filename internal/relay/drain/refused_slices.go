@@ -63,10 +63,10 @@ func (s *Service) listSliceRefusals(ctx context.Context) (map[address.Address]sl
 }
 
 // applySliceRefusals passes each refusal to a target of current once. The caller saves current.
-func applySliceRefusals(tx *store.Tx, current *state) error {
+func applySliceRefusals(reader store.Reader, current *state) error {
 	for index := range current.targets {
 		entry := &current.targets[index]
-		refusal, err := loadSliceRefusal(tx, entry.address)
+		refusal, err := loadSliceRefusal(reader, entry.address)
 		if err != nil {
 			return err
 		}

@@ -70,6 +70,8 @@ type retryState struct {
 	retryEndUID   uint32
 	retriedChat   uidRanges
 	retriesSlices bool
+	// sentQuarantinedUIDs has the quarantined slices that were forwarded before, and that no retry has missed.
+	sentQuarantinedUIDs []uint32
 	// firstSequence and lastSequence enclose the queue's sequences of the confirmed chat, or are zero.
 	firstSequence, lastSequence uint64
 }

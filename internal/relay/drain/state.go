@@ -24,8 +24,9 @@ const (
 	tableUnconfirmedCount
 )
 
-// A row of version 2 ends after the cursors of the targets, and one of version 3 before their retry states.
-const rowVersion, untrackedRowVersion = 4, 2
+// A row of version 2 ends after the cursors of the targets, one of version 3 before their retry
+// states, and one of version 4 before stripsIDs.
+const rowVersion, retryRowVersion, untrackedRowVersion = 5, 4, 2
 
 // scanPageSize rows are read in one view.
 const scanPageSize = 16 << 10
@@ -53,6 +54,8 @@ type state struct {
 	forwardedUID uint32
 	// isOverride is true while the targets were set for an app that knows no drains.
 	isOverride bool
+	// stripsIDs is api.DrainRequest.StripsIDs.
+	stripsIDs bool
 
 	// isRetiredUnconfirmed is true if a target lacked mail when the address was retired.
 	isRetiredUnconfirmed bool
@@ -257,10 +260,18 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 			entry.missingChat = uidRanges{allUIDs}
 		}
 	}
-	if version == rowVersion {
+	if version >= retryRowVersion {
 		result.isRetiredUnconfirmed, result.isCountedUnconfirmed = row.ReadBool(), row.ReadBool()
 		for index := range result.targets {
 			result.targets[index].retryState = decodeRetryState(row)
+		}
+	}
+	if version == rowVersion {
+		result.stripsIDs = row.ReadBool()
+		for index := range result.targets {
+			for range row.ReadCount() {
+				result.targets[index].sentQuarantinedUIDs = append(result.targets[index].sentQuarantinedUIDs, uint32(row.ReadUint()))
+			}
 		}
 	}
 	return result, row.Finish()
@@ -293,6 +304,13 @@ func writeState(tx *store.Tx, current *state) error {
 	row.PutBool(current.isRetiredUnconfirmed).PutBool(current.isCountedUnconfirmed)
 	for _, entry := range current.targets {
 		entry.encodeFields(row)
+	}
+	row.PutBool(current.stripsIDs)
+	for _, entry := range current.targets {
+		row.PutUint(uint64(len(entry.sentQuarantinedUIDs)))
+		for _, uid := range entry.sentQuarantinedUIDs {
+			row.PutUint(uint64(uid))
+		}
 	}
 	tx.Set(buildKey(current.owner), row.Bytes())
 	return err

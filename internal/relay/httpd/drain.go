@@ -8,7 +8,7 @@ import (
 	"example.org/vostok/internal/relay/drain"
 )
 
-// DrainAPI serves api.PathDrain.
+// DrainAPI serves api.PathDrain and api.PathDrainOrders.
 type DrainAPI struct {
 	Drains *drain.Service
 }
@@ -19,6 +19,7 @@ func (h DrainAPI) ListRoutes() []Route {
 		{"PUT " + api.PathDrain, AccessActive, h.putDrain},
 		{"GET " + api.PathDrain, AccessAny, h.getDrain},
 		{"DELETE " + api.PathDrain, AccessAny, h.deleteDrain},
+		{"POST " + api.PathDrainOrders, AccessPublic, h.postOrder},
 	}
 }
 
@@ -43,4 +44,12 @@ func (h DrainAPI) deleteDrain(request *http.Request, owner address.Address) (any
 		return nil, err
 	}
 	return nil, h.Drains.Stop(request.Context(), owner, version)
+}
+
+func (h DrainAPI) postOrder(request *http.Request, _ address.Address) (any, error) {
+	order, err := decodeBody[api.DrainOrder](request, maxSmallBodySize)
+	if err != nil {
+		return nil, err
+	}
+	return h.Drains.ApplyOrder(request.Context(), order.Signed)
 }

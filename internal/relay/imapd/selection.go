@@ -101,6 +101,9 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 	if hasQuarantinedMail {
 		s.conn.Print("* OK [XQUARANTINED] a message is unreadable\r\n")
 	}
+	if status.IsRemoved {
+		s.conn.Print("* OK [XREMOVED] the address is draining or retired\r\n")
+	}
 	if highestCursor != 0 {
 		s.conn.Print("* OK [XACKNOWLEDGED ", formatNumber(highestCursor), "] by a device\r\n")
 	}

@@ -259,6 +259,8 @@ type Status struct {
 	UpdateBytes  int64
 	// IsFull is true if the mailbox has deferred mail since it last deleted any.
 	IsFull bool
+	// IsRemoved is true if the address is draining or retired.
+	IsRemoved bool
 }
 
 // GetStatus returns the status of owner's mailbox, or ErrNotFound.
@@ -286,5 +288,6 @@ func (s *Service) GetStatus(reader store.Reader, owner address.Address) (Status,
 		ChatBytes:    current.chatBytes,
 		UpdateBytes:  current.updateBytes,
 		IsFull:       current.isFull,
+		IsRemoved:    current.isDraining || holder.State == account.Retired,
 	}, nil
 }

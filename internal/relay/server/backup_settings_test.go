@@ -16,11 +16,16 @@ import (
 // installStore stops the first relay, and replaces its store by the one in an archive.
 func installStore(t *testing.T, relays *relaytest.Network, archivePath string) (storeDirectory string) {
 	t.Helper()
+	return installStoreAt(t, relays, 0, archivePath)
+}
+
+func installStoreAt(t *testing.T, relays *relaytest.Network, index int, archivePath string) (storeDirectory string) {
+	t.Helper()
 	archive, err := zip.OpenReader(archivePath)
 	requireNoError(t, err)
 	defer archive.Close() //nolint:errcheck // Nothing was written.
-	relays.Stop(0)
-	storeDirectory = filepath.Join(relays.Config(0).Directory, "store")
+	relays.Stop(index)
+	storeDirectory = filepath.Join(relays.Config(index).Directory, "store")
 	requireNoError(t, os.RemoveAll(storeDirectory))
 	requireNoError(t, os.CopyFS(storeDirectory, archive))
 	return storeDirectory

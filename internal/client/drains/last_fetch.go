@@ -1,0 +1,61 @@
+package drains
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
+)
+
+// LastFetch is one attempt to read the mailbox of an ended drain to its end.
+type LastFetch struct {
+	// PostponedUntil is on the device's clock, and zero if the attempt is due.
+	PostponedUntil time.Time
+
+	service *Service
+	owner   profile.Address
+	// mayAcceptMail is true if the relay was not known to have retired the address.
+	mayAcceptMail bool
+}
+
+// PlanLastFetch returns the next attempt for the closing mailbox of owner.
+func (c *Service) PlanLastFetch(owner profile.Address) (LastFetch, error) {
+	a, err := c.Records.ReadAccount()
+	if err != nil {
+		return LastFetch{}, err
+	}
+	drain, now := a.Progress.Drains[owner], c.Records.GetCorrectedTime(a)
+	attempt := LastFetch{service: c, owner: owner, mayAcceptMail: drain.NeedsRetirement()}
+	if dueAt := drain.LastFetch.ComputeDueTime(now); dueAt.After(now) {
+		attempt.PostponedUntil = records.ConvertToDeviceTime(a, dueAt)
+	}
+	return attempt, nil
+}
+
+// RecordLoginFailure postpones the next attempt. A refusal ends the attempts instead, unless the relay
+// has not confirmed the retirement, as during a suspension of the account.
+func (f LastFetch) RecordLoginFailure(ctx context.Context, cause error) error {
+	isRefused := errors.Is(cause, fetch.ErrLoginRefused)
+	if isRefused && f.mayAcceptMail {
+		return nil
+	} else if isRefused {
+		return f.Finish(ctx)
+	}
+	return f.service.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) error {
+		editDrain(a, f.owner, func(drain *ledger.Drain) {
+			drain.LastFetch = ledger.FetchFailures{Count: drain.LastFetch.Count + 1, At: now}
+		})
+		return nil
+	})
+}
+
+// Finish makes the device forget the mailbox.
+func (f LastFetch) Finish(ctx context.Context) error {
+	return f.service.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteClosingMailbox(f.owner) })
+}

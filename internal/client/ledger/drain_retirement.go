@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"errors"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+)
+
+// LastFetchBackoff spaces the connections to the mailbox of an ended drain, whose relay may be permanently down.
+var LastFetchBackoff = clock.Backoff{Initial: time.Second, Max: 24 * time.Hour}
+
+// FetchFailures is an uninterrupted series of failed connections, the last of them at At.
+type FetchFailures struct {
+	Count int       `json:"count"`
+	At    time.Time `json:"at"`
+}
+
+// ComputeDueTime returns when to connect again.
+func (f FetchFailures) ComputeDueTime(now time.Time) time.Time {
+	if f.Count == 0 || now.Before(f.At) {
+		return now
+	}
+	return f.At.Add(LastFetchBackoff.ComputeBound(f.Count - 1))
+}
+
+// NeedsRetirement reports whether the drain has ended, and its relay may accept mail that nobody would fetch.
+func (d Drain) NeedsRetirement() bool { return d.HasTimedOut() || d.Ended && d.IsDue }
+
+// GetRetirementGoal returns the order of a drain for which NeedsRetirement is true. One that has timed
+// out is still owed. Its order has the version 0, which changes nothing, and only asks for the relay's proof.
+func (d Drain) GetRetirementGoal() DrainGoal {
+	if d.HasTimedOut() {
+		return DrainGoal{State: AddressRetired}
+	}
+	return DrainGoal{State: AddressRetired, Request: api.DrainRequest{Version: d.Version}}
+}
+
+// IsWatched reports whether the lineage of the former relay decides on NeedsRetirement.
+func (d Drain) IsWatched() bool {
+	return d.Ended && d.Receipt != api.Position{} && !d.NeedsRetirement()
+}
+
+// ApplyLineage makes the retirement due if the former relay has lost the receipt. A lineage that does
+// not know the receipt's epoch may be older than it, but a needless assertion changes nothing.
+func (d *Drain) ApplyLineage(lineage api.Lineage) {
+	if d.IsWatched() && len(lineage) > 0 && !lineage.Contains(d.Receipt) {
+		d.IsDue, d.Failure = true, DrainFailure{}
+	}
+}
+
+func (d Drain) computeRetirementTime(now time.Time) time.Time {
+	if !d.isFailing() || now.Before(d.At) {
+		return now
+	}
+	return d.At.Add(drainBackoff.ComputeBound(d.Failure.Count - 1))
+}
+
+// applyRetirementReply also takes it as final if the server at the domain does not know the account or the request.
+func (d *Drain) applyRetirementReply(reply DrainReply, now time.Time) {
+	err := reply.Err
+	if err == nil && d.HasTimedOut() {
+		*d = Drain{} // The relay is back, so the drain starts again.
+		return
+	}
+	if d.At = now; err == nil || errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeNotFound) || api.HasCode(err, api.CodeInvalidRequest) {
+		d.Receipt, d.IsDue, d.Unanswered, d.Failure, d.LastFetch = reply.Status.Position, false, 0, DrainFailure{}, FetchFailures{}
+		return
+	}
+	d.Failure = DrainFailure{Reason: err.Error(), Count: d.Failure.Count + 1}
+}

@@ -1,0 +1,21 @@
+# One versioned state per address
+
+**Problem.** A request, its cancellation and a mailed order each had their own rule on the relay, and a fourth rule reactivated an address only after a restore.
+The device compared the relay's drain with its own, and gave a dead relay up after 50 failed logins. Known-issue tests showed the gaps: a disk rollback
+needed the operator, and a relay that returned after the 50th failure accepted mail that nobody fetched. Reading the code showed one more: whoever answered at that domain after the timeout was sent the current list.
+
+**Decision.** The relay applies every assertion in one function, in which the greater version wins. The device repeats its state instead of comparing it.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| When is a drain repeated? | When the relay's lineage loses a receipt; at each login | At each login. The device already sent `GET /drain` there, and needs the answer for refusals and the closing date. A repeated `PUT` replaces that request, and the one that followed it, and takes no commit. |
+| When is `active` repeated? | At each login; daily; when the relay reports another state | The last. `SELECT` says `XREMOVED`, which costs no request. The first would add a request to every login of an account that has ever had concurrent changes. |
+| What does a relay get that never answered? | `retired`; its drain | Its drain, once it has proved itself. We built `retired` first. Mail to the returned relay was then refused, and arrived only after the sender's next sync, which failed two existing tests. A Delta Chat sender would have lost it. |
+| How does it prove itself? | Its epoch; a MAC under the order key | The MAC. Epochs are public, and the verification key of an account's orders is known only to its devices and its relay. |
+| What replaces the count of 50? | Nothing; a stored backoff | The backoff, of at most a day. Without it every `sync` would wait for a dead host. |
+
+The signed form is not the only transport, because a login also creates an account that a restore has lost, and works for passwords that have no order key.
+
+**A risk that we took.** Any newer `active` now reopens a retired address. A device that has missed a move can do that, but it also fetches the address, and the merge starts a new drain.
+
+**What remains.** A relay that has lost a drain, or its end, has no copy of it until a device connects.
