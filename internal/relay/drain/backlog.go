@@ -90,8 +90,10 @@ func (s *Service) listBatch(reader store.Reader, owner address.Address, targets 
 type prefetchedMail map[uint32]envelope.Envelope
 
 // prefetchBacklog reads the next batch of the backlog, for the targets forwardTo
-// unless that is nil, so that the disk delays no transaction.
+// unless that is nil, so that the disk delays no transaction. It quarantines the unreadable
+// messages, which so delay no others, and join the backlog again when they return.
 func (s *Service) prefetchBacklog(ctx context.Context, owner address.Address, forwardTo []address.Address) (prefetched prefetchedMail) {
+	var unreadable []mailbox.Message
 	// The transaction that follows reports any error.
 	_ = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		current, err := s.loadState(reader, owner)
@@ -106,10 +108,17 @@ func (s *Service) prefetchBacklog(ctx context.Context, owner address.Address, fo
 		for _, message := range batch {
 			if stored, err := s.options.Mailboxes.ReadEnvelope(reader, message); err == nil {
 				prefetched[message.UID] = stored
+			} else if errors.Is(err, store.ErrUnreadable) {
+				unreadable = append(unreadable, message)
 			}
 		}
 		return err
 	})
+	for _, message := range unreadable {
+		if s.options.Mailboxes.QuarantineMessage(ctx, message) != nil {
+			break // The backlog waits at the message, and its retry comes here again.
+		}
+	}
 	return prefetched
 }
 
@@ -207,7 +216,7 @@ func (s *Service) forwardStored(tx *store.Tx, current *state, targets []*target,
 	if trackedBytes > 0 {
 		return s.appendTracked(tx, current, targets, stored, message.UID, trackedBytes)
 	}
-	return s.appendForward(tx, addressTo(stored, current.owner, targets), queue.Terms{Owner: current.owner, Origin: sliceOrigin})
+	return s.appendForward(tx, current.addressTo(stored, targets), queue.Terms{Owner: current.owner, Origin: sliceOrigin})
 }
 
 // startsEncrypted reports whether message is encrypted, as far as the first chunk of a Body shows.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
@@ -45,15 +46,17 @@ type sliceBatch struct {
 	packedTargets []byte
 	targetEnds    []int
 	keyPackets    [][]byte
+	// deliveryIDs has the ID for each of keyPackets.
+	deliveryIDs []api.DeliveryID
 	// updateEnds has the length of keyPackets after each message.
 	updateEnds []int
 	targets    []address.Address
 	updates    []envelope.Envelope
 }
 
-func addForward[Text ~string | ~[]byte](b *sliceBatch, target Text, keyPacket []byte) {
+func addForward[Text ~string | ~[]byte](b *sliceBatch, target Text, keyPacket []byte, id api.DeliveryID) {
 	b.packedTargets, b.keyPackets = append(b.packedTargets, target...), append(b.keyPackets, keyPacket)
-	b.targetEnds = append(b.targetEnds, len(b.packedTargets))
+	b.targetEnds, b.deliveryIDs = append(b.targetEnds, len(b.packedTargets)), append(b.deliveryIDs, id)
 }
 
 // buildUpdates returns an envelope for each of messages that has forwards. All their
@@ -68,6 +71,9 @@ func (b *sliceBatch) buildUpdates(messages []mailbox.Drained) []envelope.Envelop
 		if end > start {
 			update := prepareSlices(messages[index].Envelope, false)
 			update.Recipients, update.KeyPackets = b.targets[start:end:end], b.keyPackets[start:end:end]
+			if update.DeliveryIDs != nil {
+				update.DeliveryIDs = b.deliveryIDs[start:end:end]
+			}
 			b.updates, start = append(b.updates, update), end
 		}
 	}
@@ -78,7 +84,7 @@ func (b *sliceBatch) reset() *sliceBatch {
 	clear(b.keyPackets)
 	clear(b.targets)
 	clear(b.updates)
-	*b = sliceBatch{b.packedTargets[:0], b.targetEnds[:0], b.keyPackets[:0], b.updateEnds[:0], b.targets[:0], b.updates[:0]}
+	*b = sliceBatch{b.packedTargets[:0], b.targetEnds[:0], b.keyPackets[:0], b.deliveryIDs[:0], b.updateEnds[:0], b.targets[:0], b.updates[:0]}
 	return b
 }
 
@@ -94,9 +100,9 @@ func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) (err 
 		message := &messages[messageIndex]
 		for index, owner := range message.Recipients {
 			if message.KeyPackets != nil {
-				err = s.forwardNewSlice(tx, batch, owner, message.UIDs[index], message.KeyPackets[index])
+				err = s.forwardNewSlice(tx, batch, owner, message.UIDs[index], message.KeyPackets[index], message.GetDeliveryID(index))
 			} else {
-				err = s.forwardNewMessage(tx, message.Envelope, owner, message.UIDs[index])
+				err = s.forwardNewMessage(tx, message.Envelope, owner, message.UIDs[index], message.GetDeliveryID(index))
 			}
 			if err != nil {
 				return err
@@ -112,15 +118,18 @@ func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) (err 
 	return nil
 }
 
-func (s *Service) forwardNewSlice(tx *store.Tx, batch *sliceBatch, owner address.Address, uid uint32, keyPacket []byte) error {
+func (s *Service) forwardNewSlice(tx *store.Tx, batch *sliceBatch, owner address.Address, uid uint32, keyPacket []byte, id api.DeliveryID) error {
 	known, err := s.loadRoute(tx, owner)
 	if err != nil {
 		return err
 	}
+	if known.stripsIDs {
+		id = api.DeliveryID{}
+	}
 	if known.targetCount > 0 && s.admitCopies(owner, int(known.targetCount)-1) {
 		packed := known.packedTargets[:]
 		for range known.targetCount {
-			addForward(batch, packed[1:1+packed[0]], keyPacket)
+			addForward(batch, packed[1:1+packed[0]], keyPacket, id)
 			packed = packed[1+packed[0]:]
 		}
 		return nil
@@ -131,7 +140,7 @@ func (s *Service) forwardNewSlice(tx *store.Tx, batch *sliceBatch, owner address
 	}
 	direct, isChanged := s.selectDirectTargets(tx, current, uid, known.targetCount == 0 && s.admitCopies(owner, len(current.targets)-1))
 	for _, entry := range direct {
-		addForward(batch, entry.address, keyPacket)
+		addForward(batch, entry.address, keyPacket, id)
 	}
 	if !isChanged {
 		return nil
@@ -139,11 +148,12 @@ func (s *Service) forwardNewSlice(tx *store.Tx, batch *sliceBatch, owner address
 	return s.saveState(tx, current)
 }
 
-func (s *Service) forwardNewMessage(tx *store.Tx, message envelope.Envelope, owner address.Address, uid uint32) error {
+func (s *Service) forwardNewMessage(tx *store.Tx, message envelope.Envelope, owner address.Address, uid uint32, id api.DeliveryID) error {
 	current, err := s.loadState(tx, owner)
 	if err != nil {
 		return err
 	}
+	message.DeliveryIDs = []api.DeliveryID{id}
 	direct, isChanged := s.selectDirectTargets(tx, current, uid, s.admitCopies(owner, len(current.targets)-1))
 	if len(direct) > 0 {
 		err = s.appendTracked(tx, current, direct, message, uid, message.GetSize())
@@ -195,14 +205,22 @@ func prepareSlices(message envelope.Envelope, isReplay bool) envelope.Envelope {
 	return message
 }
 
-// addressTo returns the single stored message for all of targets.
-func addressTo(message envelope.Envelope, owner address.Address, targets []*target) envelope.Envelope {
-	message.Recipients = nil
+// stripsSliceIDs reports whether forwarded slices lose their IDs. They get this relay's From, with which
+// Delta Chat ignores an update, so its sender must not find it stored.
+func (s *state) stripsSliceIDs() bool { return s.stripsIDs || s.isOverride }
+
+// addressTo returns the single stored message, with the first of its IDs, for all of targets.
+func (s *state) addressTo(message envelope.Envelope, targets []*target) envelope.Envelope {
+	id := message.GetDeliveryID(0)
+	if s.stripsIDs || message.IsSliced() && s.stripsSliceIDs() {
+		id = api.DeliveryID{}
+	}
+	message.Recipients, message.DeliveryIDs = nil, nil
 	for _, entry := range targets {
-		message.Recipients = append(message.Recipients, entry.address)
+		message.AddRecipient(entry.address, id)
 	}
 	if !message.IsSliced() {
-		message.From = owner
+		message.From = s.owner
 		return message
 	}
 	message.KeyPackets = slices.Repeat(message.KeyPackets[:1], len(targets))
@@ -231,7 +249,7 @@ func (s *Service) appendTracked(tx *store.Tx, current *state, targets []*target,
 	}
 	reference := forwardReference{current.owner, current.generation, byteCount, message.IsSliced(), uidRange{uid, uid}}.encode()
 	terms := queue.Terms{Owner: current.owner, Origin: queue.Origin{Kind: queue.KindDrain, Reference: reference}}
-	err := s.appendForward(tx, addressTo(message, current.owner, targets), terms)
+	err := s.appendForward(tx, current.addressTo(message, targets), terms)
 	if err != nil {
 		for _, entry := range targets {
 			entry.pendingCount, entry.pendingBytes = entry.pendingCount-1, entry.pendingBytes-byteCount

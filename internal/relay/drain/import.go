@@ -14,22 +14,9 @@ func ExtendBacklog(tx *store.Tx, owner address.Address, firstUID uint32, expiryC
 	if err != nil || !current.isActive() {
 		return err
 	}
-	current.extendBacklogs(firstUID)
+	for index := range current.targets {
+		current.targets[index].postponeFrom(firstUID)
+	}
 	schedule.New(nil, expiryClock, nil, tableTimers, nil).Add(tx, expiryClock.Now(), []byte(owner))
 	return writeState(tx, current)
-}
-
-// ForwardStoredMail implements mailbox.Forwarder.
-func (s *Service) ForwardStoredMail(tx *store.Tx, owner address.Address, firstUID uint32) error {
-	return s.modifyState(tx, owner, func(current *state) error {
-		current.extendBacklogs(firstUID)
-		s.scheduleBacklog(tx, current)
-		return nil
-	})
-}
-
-func (s *state) extendBacklogs(firstUID uint32) {
-	for index := range s.targets {
-		s.targets[index].postponeFrom(firstUID)
-	}
 }

@@ -10,7 +10,6 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
@@ -122,36 +121,40 @@ func TestReleasedChatDelaysNoNewMailBehindAnUnreadableUpdate(t *testing.T) {
 	})
 }
 
-func TestKnownIssueReleasedChatOfStoreFormat2DelaysNewMail(t *testing.T) {
+func TestReleasedChatOfStoreFormat2DelaysNoNewMail(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.Deliver(envelope.Envelope{From: "author@other.test", Recipients: []address.Address{drainedAddress}, Data: encryptedImport})
 		d.releaseBehindUnreadableUpdate()
 		d.deliverChat("new")
-		knownissue.ExpectFailure(d.t, slices.Contains(d.settleForwards(nil), "new"), "new chat waits behind an unreadable update")
+		d.requireNewChat()
 	})
 }
 
-// Contacts repeat their updates unless the closed relay had reported HasForwardedAll.
-func TestKnownIssueQuarantinedChatCausesRepeatsOfUpdates(t *testing.T) {
+func TestQuarantinedChatKeepsNoUpdateFromItsTarget(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.deliverChat("text")
-		d.Deliver(newSlices("update", drainedAddress, 1))
+		update := newSlices("update", drainedAddress, 1)
+		update.DeliveryIDs = []api.DeliveryID{{1}}
+		d.Deliver(update)
 		d.quarantineFirstMessage()
 		d.requestDrain(firstTarget)
 		d.requireForwards(nil, "update")
-		hasException := api.HasException(d.drains.GetClaim(d.t.Context()).Exceptions, api.FormatUpdateException(drainedAddress))
-		knownissue.ExpectFailure(d.t, d.drains.HasForwardedAll() && !hasException, "the relay does not report its forwarded update as forwarded")
+		if id := d.forwards[0].id; id != update.DeliveryIDs[0] {
+			d.t.Errorf("the forward has the ID %v, so its sender would repeat it", id)
+		}
 	})
 }
 
-func TestKnownIssueFetchedDamageNoticeCountsAsForwardedChat(t *testing.T) {
+func TestFetchedDamageNoticeDoesNotCountAsItsChat(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
-		d.Deliver(envelope.Envelope{From: "author@other.test", Recipients: []address.Address{drainedAddress}, Data: make([]byte, 200<<10), DeduplicationKey: []byte("text")})
+		ids := []api.DeliveryID{{1}}
+		d.Deliver(envelope.Envelope{
+			From: "author@other.test", Recipients: []address.Address{drainedAddress}, DeliveryIDs: ids, Data: make([]byte, 200<<10), DeduplicationKey: []byte("text"),
+		})
 		d.UnreadableOffset.Store(1)
 		d.quarantineFirstMessage()
 		d.requestDrain(firstTarget)
 		d.releaseQuarantine()
-		d.requireException(drainedAddress, true)
 		if count, err := d.Store.GetDisk().AbandonDamagedBlobs(); count != 1 {
 			d.t.Fatalf("AbandonDamagedBlobs returned %d and %v, expected 1 blob", count, err)
 		}
@@ -160,23 +163,33 @@ func TestKnownIssueFetchedDamageNoticeCountsAsForwardedChat(t *testing.T) {
 		if count := d.GetStatus(drainedAddress).MessageCount; count != 1 {
 			d.t.Fatalf("the mailbox has %d messages, expected the damage notice", count)
 		}
+		var damaged mailbox.Message
+		d.View(func(reader store.Reader) (err error) {
+			damaged, _, err = d.Mailboxes.GetMessage(reader, drainedAddress, 2)
+			return err
+		})
+		if _, err := d.Mailboxes.OpenMessage(d.t.Context(), damaged); err != nil {
+			d.t.Fatal(err)
+		}
 		d.Acknowledge(drainedAddress, "the-phone", 2)
-		time.Sleep(time.Hour) // An exception lasts until the next full hour.
-		knownissue.ExpectFailure(d.t, api.HasException(d.drains.GetClaim(d.t.Context()).Exceptions, drainedAddress), "the claim covers chat that nobody has received")
+		answers, err := d.Mailboxes.FindDeliveries(d.t.Context(), []api.DeliveryQuery{{Address: drainedAddress, IDs: ids}})
+		if err != nil || answers[0][0].Status != api.DeliveryAbsent {
+			d.t.Errorf("FindDeliveries returned %+v and %v, expected absent", answers, err)
+		}
 	})
 }
 
-func TestKnownIssueUnreadableUpdateDelaysNewMailToALocalTarget(t *testing.T) {
+func TestUnreadableUpdateDelaysNoNewMailToALocalTarget(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.deliverUnreadableUpdate()
 		d.requestDrain("target@" + mailboxtest.Domain)
 		d.requireForwards(nil, "padding")
 		d.deliverChat("new")
-		knownissue.ExpectFailure(d.t, slices.Contains(d.settleForwards(nil), "new"), "new chat waits behind an unreadable update")
+		d.requireNewChat()
 	})
 }
 
-func TestKnownIssueUnreadableUpdateDelaysNewMailAfterAFullWindow(t *testing.T) {
+func TestUnreadableUpdateDelaysNoNewMailAfterAFullWindow(t *testing.T) {
 	const maxPendingCount = 1024
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.deliverUnreadableUpdate()
@@ -187,18 +200,55 @@ func TestKnownIssueUnreadableUpdateDelaysNewMailAfterAFullWindow(t *testing.T) {
 		}
 		d.settleForwards(nil)
 		d.deliverChat("new")
-		knownissue.ExpectFailure(d.t, slices.Contains(d.settleForwards(nil), "new"), "new chat waits behind an unreadable update")
+		d.requireNewChat()
 	})
 }
 
-func TestKnownIssueReleasedUpdateIsForwardedAgain(t *testing.T) {
+func TestReleasedUpdateIsForwardedOnlyToTargetsThatLackIt(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.requestDrain(firstTarget)
 		d.Deliver(newSlices("update", drainedAddress, 1))
 		d.requireForwards(nil, "update")
 		d.quarantineFirstMessage()
 		d.releaseQuarantine()
-		texts := d.settleForwards(nil)
-		knownissue.ExpectFailure(d.t, len(texts) == 0, "the drain has forwarded %q again", texts)
+		d.requireForwards(nil)
+	})
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.requestDrain(firstTarget)
+		d.Deliver(newSlices("update", drainedAddress, 1))
+		d.requireForwards(nil, "update")
+		d.quarantineFirstMessage()
+		d.requestDrain(firstTarget, secondTarget)
+		d.releaseQuarantine()
+		if d.requireForwards(nil, "update"); d.forwards[1].target != secondTarget {
+			d.t.Errorf("the update went to %s, expected the added target", d.forwards[1].target)
+		}
+	})
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.requestDrain(firstTarget)
+		d.Deliver(newSlices("update", drainedAddress, 1))
+		d.quarantineFirstMessage()
+		d.requireForwards(map[string]int{"update": 550}, "update")
+		d.requestDrain(firstTarget)
+		d.releaseQuarantine()
+		d.requireForwards(nil, "update")
+	})
+}
+
+func (d *scriptedDrain) requireNewChat() {
+	d.t.Helper()
+	if texts := d.settleForwards(nil); !slices.Contains(texts, "new") {
+		d.t.Errorf("the drain has forwarded %q, so the new chat waits behind an unreadable update", texts)
+	}
+}
+
+func TestSkippedUpdateIsForwardedOnceItIsReadable(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.deliverUnreadableUpdate()
+		d.requestDrain(firstTarget)
+		d.requireForwards(nil, "padding")
+		d.UnreadableOffset.Store(0)
+		d.releaseQuarantine()
+		d.requireForwards(nil, strings.Repeat("unreadable", 1000))
 	})
 }

@@ -28,6 +28,7 @@ const (
 type queuedForward struct {
 	target    address.Address
 	text      string
+	id        api.DeliveryID
 	origin    queue.Origin
 	sequence  uint64
 	isSettled bool
@@ -89,8 +90,8 @@ func (d *scriptedDrain) Append(_ *store.Tx, message envelope.Envelope, terms que
 	if message.IsSliced() {
 		text = string(message.Data)
 	}
-	for _, target := range message.Recipients {
-		d.forwards = append(d.forwards, &queuedForward{target: target, text: text, origin: terms.Origin, sequence: uint64(len(d.forwards) + 1)})
+	for index, target := range message.Recipients {
+		d.forwards = append(d.forwards, &queuedForward{target: target, text: text, id: message.GetDeliveryID(index), origin: terms.Origin, sequence: uint64(len(d.forwards) + 1)})
 	}
 	return queue.Ticket{}, nil
 }

@@ -13,11 +13,13 @@ const maxMemoryBytes = 80 << 20
 
 // route is the targets of a drain that forwards each new slice on arrival, which is
 // nearly every drain. It has no pointer, so that the routes of all drains cost the garbage
-// collector nothing. The zero value means that the state must decide.
+// collector nothing. Without targets, the state must decide.
 type route struct {
 	targetCount uint8
+	// stripsIDs is state.stripsSliceIDs.
+	stripsIDs bool
 	// packedTargets has each address after its length.
-	packedTargets [98]byte
+	packedTargets [97]byte
 }
 
 func (s *state) buildRoute() (result route) {
@@ -25,11 +27,11 @@ func (s *state) buildRoute() (result route) {
 	for index := range s.targets {
 		entry := &s.targets[index]
 		if entry.hasBacklog() || !s.takesNewMail(entry) || 1+len(entry.address) > cap(packed)-len(packed) {
-			return route{}
+			return route{stripsIDs: s.stripsSliceIDs()}
 		}
 		packed = append(append(packed, byte(len(entry.address))), entry.address...)
 	}
-	result.targetCount = uint8(len(s.targets))
+	result.targetCount, result.stripsIDs = uint8(len(s.targets)), s.stripsSliceIDs()
 	return result
 }
 

@@ -118,6 +118,8 @@ func (t *Transport) encodeStreamBatch(ctx context.Context, request *outgoing, he
 		packed := queued.PackedRecipients
 		if queued.IsSliced {
 			packed = queue.PackRecipients(nil, envelope.Envelope{Recipients: message.recipients, DeliveryIDs: queued.Unpack(request.Domain).DeliveryIDs}, nil)
+		} else if message.renewalFlags != 0 { // Delta Chat ignores an update in this form, so its sender must not find it stored.
+			packed = queue.PackRecipients(nil, envelope.Envelope{Recipients: message.recipients}, nil)
 		}
 		encodeStreamMessage(fields, step, message.renewalFlags, message.from, nil, queued.RecipientCount, packed)
 		if message.body != nil {

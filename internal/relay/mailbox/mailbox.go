@@ -124,8 +124,10 @@ type Forwarder interface {
 	// ForwardNewMail runs in the transaction that stored messages, and must keep no
 	// reference to them. It may call Deliver. An error aborts the transaction.
 	ForwardNewMail(tx *store.Tx, messages []Drained) error
-	// ForwardStoredMail adds the messages of owner from firstUID on to the backlog of its drain.
-	ForwardStoredMail(tx *store.Tx, owner address.Address, firstUID uint32) error
+	// NoteQuarantinedSlice runs in the transaction that quarantines the slice uid of owner.
+	NoteQuarantinedSlice(tx *store.Tx, owner address.Address, uid uint32) error
+	// ForwardReleasedMail forwards the message that was quarantined as formerUID, and has returned as uid.
+	ForwardReleasedMail(tx *store.Tx, owner address.Address, formerUID, uid uint32) error
 	// GetForwardedUID returns the UID up to which a new address has owner's mail.
 	GetForwardedUID(tx *store.Tx, owner address.Address) (uint32, error)
 	// NeedsSignedUpdates reports whether owner defers a slice from its origin with

@@ -140,7 +140,11 @@ func (f testForwarder) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) 
 	return err
 }
 
-func (testForwarder) ForwardStoredMail(*store.Tx, address.Address, uint32) error { return nil }
+func (testForwarder) NoteQuarantinedSlice(*store.Tx, address.Address, uint32) error { return nil }
+
+func (testForwarder) ForwardReleasedMail(*store.Tx, address.Address, uint32, uint32) error {
+	return nil
+}
 
 func (f testForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, error) {
 	return f.forwardedUID, nil

@@ -38,8 +38,10 @@ func (s *Service) QuarantineMessage(ctx context.Context, message Message) error 
 		err = editMessages(tx, current, []uint32{message.UID}, func(stored *Message) (isKept bool, err error) {
 			var codec entryCodec
 			tx.Set(buildQuarantineKey(stored), codec.appendMessage(startRun(nil, 1), stored))
-			current.addTotals(stored, -1)
-			return false, nil
+			if current.addTotals(stored, -1); current.isDraining && s.forwarder != nil && stored.IsSlice() {
+				err = s.forwarder.NoteQuarantinedSlice(tx, current.owner, stored.UID)
+			}
+			return false, err
 		})
 		tx.OnCommit(func() { signal(s.quarantineGrown) })
 		return errors.Join(err, s.saveAndNotify(tx, current))
@@ -107,7 +109,7 @@ func (s *Service) retryQuarantined(ctx context.Context, message Message) error {
 
 // releaseQuarantined appends message to its mailbox, whatever the quota.
 func (s *Service) releaseQuarantined(tx *store.Tx, message Message) error {
-	owner := message.owner
+	owner, formerUID := message.owner, message.UID
 	current, err := s.openMailbox(tx, owner)
 	if err != nil || current.nextUID == math.MaxUint32 {
 		return err
@@ -125,19 +127,8 @@ func (s *Service) releaseQuarantined(tx *store.Tx, message Message) error {
 	if found && holder.State == account.Deleted {
 		return s.DeleteThrough(tx, owner, math.MaxUint32)
 	}
-	if !current.isDraining || s.forwarder == nil || !message.IsForwardable() && !message.IsImported() {
+	if !current.isDraining || s.forwarder == nil {
 		return nil
 	}
-	// Only the backlog can forward imported mail and chat of store format 2. Other mail avoids it,
-	// since all later mail would follow, and wait behind any unreadable message there.
-	if message.IsImported() || !message.IsSlice() && len(message.deduplicationKey) == 0 {
-		return s.forwarder.ForwardStoredMail(tx, owner, message.UID)
-	}
-	stored, err := s.ReadEnvelope(tx, message)
-	if errors.Is(err, ErrDamaged) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return s.forwarder.ForwardNewMail(tx, []Drained{{stored, []uint32{message.UID}}})
+	return s.forwarder.ForwardReleasedMail(tx, owner, formerUID, message.UID)
 }

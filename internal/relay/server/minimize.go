@@ -10,6 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/notice"
@@ -229,12 +230,24 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 	status, statusErr := m.source.mailboxes.GetStatus(reader, holder.Address)
 	devices, devicesErr := m.source.mailboxes.GetDeviceState(reader, holder.Address)
 	encrypted, noticeErr := m.postmaster.EncryptForSubscriber(reader, holder.Address, notice.FormatClosed(holder.Address.Domain(), m.state.Notice))
-	if err := errors.Join(statusErr, devicesErr, noticeErr); err != nil {
+	var fetchedWeeks []api.FetchedWeek
+	fetchedErr := m.source.mailboxes.VisitFetchedIDs(reader, holder.Address, api.FetchedIndexWeeks, "", func(week api.FetchedWeek, _ string) bool {
+		fetchedWeeks = append(fetchedWeeks, week)
+		return true
+	})
+	if err := errors.Join(statusErr, devicesErr, noticeErr, fetchedErr); err != nil {
 		return err
 	}
 	m.steps = append(m.steps, func(tx *store.Tx) error {
 		m.target.mailboxes.AdoptDevices(tx, devices)
-		return m.target.mailboxes.AdoptUIDs(tx, holder.Address, status.UIDValidity, 0)
+		if err := m.target.mailboxes.AdoptUIDs(tx, holder.Address, status.UIDValidity, 0); err != nil {
+			return err
+		}
+		// Without the index, senders only repeat mail that the user's devices then drop.
+		if err := m.target.mailboxes.AddFetchedIDs(tx, holder.Address, fetchedWeeks); !errors.Is(err, mailbox.ErrIndexFull) {
+			return err
+		}
+		return nil
 	})
 	err = m.source.mailboxes.VisitUnfetched(reader, holder, func(message mailbox.Message) error {
 		copied, err := m.copyContent(message)
@@ -244,8 +257,10 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 		if err != nil {
 			return err
 		}
-		if !message.IsSlice() && copied.GetSize() != message.Size {
+		if _, isDamaged := notice.ParseDamage(holder.Address.Domain(), copied.Data); isDamaged {
 			m.summary.DamagedMessages++
+		} else {
+			copied.DeliveryIDs = []api.DeliveryID{message.DeliveryID}
 		}
 		if copied.From, copied.Class = message.From, message.Class; message.Class == envelope.Chat && message.From != holder.Address {
 			m.summary.Messages, m.summary.Bytes = m.summary.Messages+1, m.summary.Bytes+message.Size
