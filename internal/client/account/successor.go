@@ -17,7 +17,7 @@ type SharedCursor struct {
 }
 
 // ComputeSuccessorPrefix returns the start of every ID that succeeds d, because a copy of the profile
-// has shared its ID. Unlike a new field of the state, an ID survives a merge by an earlier release.
+// has shared its ID.
 func (d Device) ComputeSuccessorPrefix() string {
 	return fmt.Sprintf("%.6x", sha256.Sum256(fmt.Appendf(nil, "%s %d", d.ID, d.RelinkCount)))
 }
@@ -32,8 +32,7 @@ func (s *State) FindSuccessor(device Device) (successor Device, found bool) {
 	return s.Devices[index], true
 }
 
-// IsLinked reports whether device is neither unlinked nor succeeded. An earlier release knows of no
-// successors, so it goes on working under a succeeded ID.
+// IsLinked reports whether device is neither unlinked nor succeeded.
 func (s *State) IsLinked(device Device) bool {
 	_, hasSuccessor := s.FindSuccessor(device)
 	return !device.Unlinked && !hasSuccessor

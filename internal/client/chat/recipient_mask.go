@@ -81,10 +81,10 @@ func selectByMask(named []profile.Fingerprint, mask []byte) (selected []profile.
 }
 
 // readRecipients returns the recipients of content, a sibling's mail for row, and those of them whose
-// key the sibling lacked. An earlier release sends no mask, so the blocks that this device knows stand in for it.
+// key the sibling lacked. A one-to-one message that went to its contact has no mask.
 func (c *Service) readRecipients(tx *store.Tx, row store.Message, content pgpmime.Message) (recipients, unsent []profile.Fingerprint, err error) {
 	named := c.listNamedRecipients(row, content)
-	if content.Headers[headerRecipientMask] == "" {
+	if row.Group == "" && content.Headers[headerRecipientMask] == "" {
 		recipients, err = c.FilterRecipients(tx, row, named, row.StoredAt)
 		return recipients, nil, err
 	}

@@ -107,25 +107,6 @@ func (c *Service) succeedDevice(tx *store.Tx, state *account.State, predecessor 
 	return true, errors.Join(chat.TransferInvitations(tx, c.GetDeviceID(), id), c.ReplaceDeviceID(tx, id), requestLinkPublication(tx))
 }
 
-// ListReturnedDevices returns the devices that have acknowledged mail to a relay since it confirmed their
-// unlink. progress must have been read before getCursor's values.
-func ListReturnedDevices(progress store.MailboxProgress, getCursor func(deviceID string) uint32) (returned []profile.DeviceID) {
-	for _, entry := range progress.DeviceLinks {
-		if id, isUnlink := strings.CutPrefix(entry, unlinkPrefix); isUnlink && getCursor(id) > 0 {
-			returned = append(returned, profile.DeviceID(id))
-		}
-	}
-	return returned
-}
-
-// RelinkSucceededDevice links the device id again if it has a successor. An earlier release cannot do that itself.
-func (c *Service) RelinkSucceededDevice(tx *store.Tx, state *account.State, id profile.DeviceID) error {
-	if device := findDevice(state, id); !device.Unlinked && !state.IsLinked(device) {
-		return c.relinkCopy(tx, state, device)
-	}
-	return nil
-}
-
 // relinkCopy makes device a sibling of its successor.
 func (c *Service) relinkCopy(tx *store.Tx, state *account.State, device account.Device) error {
 	c.Logger.Warn("a copy of this profile is now a separate device; if it is not in use, remove it with 'vostok device remove'")

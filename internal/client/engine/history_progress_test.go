@@ -12,7 +12,6 @@ import (
 
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
-	"example.org/vostok/internal/knownissue"
 )
 
 // limitedConnection fails once remainingBytes, which connections share, have been written.
@@ -69,8 +68,9 @@ func TestHistoryContinuesAfterAFailedMail(t *testing.T) {
 	}
 }
 
-func TestKnownIssueFragmentsStartAgainAfterAFailedMail(t *testing.T) {
+func TestFragmentsContinueAfterAFailedMail(t *testing.T) {
 	// The message takes two fragments, and each Sync can submit only one of those.
-	messageCount := transferHistory(t, 1, 199, 30<<10, 9<<20)
-	knownissue.ExpectFailure(t, messageCount == 1, "the sibling has %d messages, expected 1", messageCount)
+	if messageCount := transferHistory(t, 1, 199, 30<<10, 9<<20); messageCount != 1 {
+		t.Errorf("the sibling has %d messages, expected 1", messageCount)
+	}
 }

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"reflect"
@@ -10,10 +9,8 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/server"
 )
 
@@ -33,11 +30,19 @@ func TestSiblingGetsHistoryPastTheLimitsOfOneMail(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSiblingLacksHistoryPastTheSizeLimitOfTheRelay(t *testing.T) {
-	relays, laptop, bob := startChat(t, 2)
-	relays.Reconfigure(0, func(config *server.Config) { config.Limits.MessageBytes = 9 << 20 })
-	isComplete := laptop.transferHistory(bob, [][]pgpmime.Attachment{{{FileName: "large", Data: generateIncompressibleData(10 << 20)}}})
-	knownissue.ExpectFailure(t, isComplete, "the sibling lacks the file")
+func TestSiblingGetsHistoryPastTheSizeLimitOfTheRelay(t *testing.T) {
+	for name, test := range map[string]struct{ limit, fileSize int }{
+		"above the size of a fragment": {9 << 20, 10 << 20},
+		"below it":                     {1 << 20, 3 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			relays, laptop, bob := startChat(t, 2)
+			relays.Reconfigure(0, func(config *server.Config) { config.Limits.MessageBytes = int64(test.limit) })
+			if !laptop.transferHistory(bob, [][]pgpmime.Attachment{{{FileName: "large", Data: generateIncompressibleData(test.fileSize)}}}) {
+				t.Error("the sibling lacks the file")
+			}
+		})
+	}
 }
 
 func generateIncompressibleData(size int) []byte {
@@ -78,33 +83,4 @@ func (d *testDevice) readAllFiles() map[string][]chat.File {
 		}
 	}
 	return files
-}
-
-func TestSiblingOfAnEarlierReleaseGetsNoFragments(t *testing.T) {
-	for name, test := range map[string]struct {
-		revisions            *[]byte
-		expectedMessageCount int
-	}{"earlier release": {nil, 1}, "current release": {new(ledger.NewInventory(nil).Encode()), 2}} {
-		t.Run(name, func(t *testing.T) {
-			_, laptop, bob := startChat(t, 2)
-			phone := laptop.linkSibling()
-			for range 3 {
-				syncInTurn(laptop, phone) // This ends the comparison that follows the link.
-			}
-			now := laptop.Clock.Now()
-			inventory, err := json.Marshal(map[string]any{"at": now, "value": ledger.NewInventory(nil).Encode(), "revisions": test.revisions, "is_answer": true})
-			requireNoError(t, err)
-			requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
-				for _, fileCount := range []int{199, 1} {
-					row := store.Message{Contact: bob.Fingerprint(), MessageID: fmt.Sprint(fileCount), State: store.MessageReceived, SentAt: now, StoredAt: now}
-					requireNoError(t, laptop.Chat.InsertMessage(tx, &row, slices.Repeat([]pgpmime.Attachment{{FileName: "note", Data: []byte("note")}}, fileCount)))
-				}
-				return tx.PutSiblingRequest(store.SiblingRequest{Device: string(phone.GetDeviceID()), Format: "inventory-1", Body: inventory})
-			}))
-			syncInTurn(laptop, phone)
-			if messageCount := len(phone.readAllFiles()); messageCount != test.expectedMessageCount {
-				t.Errorf("the sibling has %d messages, expected %d", messageCount, test.expectedMessageCount)
-			}
-		})
-	}
 }

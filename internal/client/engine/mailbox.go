@@ -61,7 +61,7 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	c.Tunnels.Add(session)
 	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
 	if err = c.detectRestore(ctx, reader, progress); err == nil {
-		err = errors.Join(c.detectProfileCopy(ctx, reader), c.detectReturnedCopies(ctx, reader, progress))
+		err = c.detectProfileCopy(ctx, reader)
 	}
 	if err == nil && session.IsRemoved() {
 		err = c.Drains.NoteRemoval(ctx, mailbox.Address)

@@ -7,7 +7,6 @@ import (
 
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
@@ -73,19 +72,4 @@ func (c *Client) warnOfCopy(tx *store.Tx, storedUID uint32) error {
 		})
 	}
 	return err
-}
-
-// detectReturnedCopies links the succeeded devices that still acknowledge mail. progress precedes the login.
-func (c *Client) detectReturnedCopies(ctx context.Context, reader *mailboxReader, progress store.MailboxProgress) error {
-	returned := devices.ListReturnedDevices(progress, reader.GetDeviceCursor)
-	if len(returned) == 0 {
-		return nil
-	}
-	c.readAccountRecord(ctx) // A removed device must stay removed.
-	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) (err error) {
-		for _, id := range returned {
-			err = errors.Join(err, c.Devices.RelinkSucceededDevice(tx, a.State, id))
-		}
-		return err
-	})
 }

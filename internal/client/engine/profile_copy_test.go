@@ -253,7 +253,7 @@ func TestKnownIssueOfflineRemovalRemovesASeparateCopy(t *testing.T) {
 	knownissue.ExpectFailure(t, err == nil, "Sync of the copy = %v", err)
 }
 
-func TestKnownIssueRelayRollbackLinksASucceededID(t *testing.T) {
+func TestRelayRollbackLinksNoSucceededID(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	lost, rolledBack := bob.copyProfile()
 	alice.sendText(lost, "1", chat.MessageStateSubmitted)
@@ -262,7 +262,5 @@ func TestKnownIssueRelayRollbackLinksASucceededID(t *testing.T) {
 	syncInTurn(rolledBack, rolledBack)
 	rollBackRelay()
 	syncInTurn(rolledBack, rolledBack, rolledBack)
-	linked, err := rolledBack.ListDevices()
-	requireNoError(t, err)
-	knownissue.ExpectFailure(t, len(linked) == 1, "%d devices, expected 1", len(linked))
+	rolledBack.expectDeviceCount(1)
 }

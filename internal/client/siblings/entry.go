@@ -61,7 +61,7 @@ func newInventory(entries []entry) ledger.Inventory {
 }
 
 // listRevisions returns the entries for what those of listEntries do not cover: the certificate and
-// the address of a contact, the amendments of a message, and cancelled messages. Earlier releases compare none of them.
+// the address of a contact, the amendments of a message, and cancelled messages.
 func listRevisions(tx *store.Tx) (entries []entry, err error) {
 	contactsErr := tx.ScanContacts(func(c store.Contact) error {
 		entries = append(entries, entry{item: ledger.NewItem("certificate", sha256.Sum256(c.Certificate), c.Addresses), contact: c.Fingerprint})
@@ -101,7 +101,7 @@ func computeDigest(tx *store.Tx, cutoff time.Time) (*summary, error) {
 		return newInventory(slices.DeleteFunc(entries, func(e entry) bool { return e.mayDiffer || e.sentAt.After(cutoff) })).ComputeDigest()
 	}
 	placeholders, placeholdersErr := encodePlaceholders(tx)
-	return &summary{At: cutoff, Value: hashEntries(own.entries), Revisions: new(hashEntries(own.revisions)), Placeholders: placeholders}, errors.Join(err, placeholdersErr)
+	return &summary{At: cutoff, Value: hashEntries(own.entries), Revisions: hashEntries(own.revisions), Placeholders: placeholders}, errors.Join(err, placeholdersErr)
 }
 
 // listMissing returns the entries of own that the inventory encoded, which was taken at the time
@@ -121,14 +121,14 @@ func listMissing(own []entry, encoded []byte, at time.Time) (missing []entry, la
 
 // compareInventory is listMissing for both parts of the catalog, which it consumes.
 func (c catalog) compareInventory(received summary) (missing []entry, lacksItems bool, err error) {
-	if missing, lacksItems, err = listMissing(c.entries, received.Value, received.At); err != nil || received.Revisions == nil {
+	if missing, lacksItems, err = listMissing(c.entries, received.Value, received.At); err != nil {
 		return missing, lacksItems, err
 	}
 	isSentWhole := make(map[entry]bool)
 	for _, whole := range missing {
 		isSentWhole[entry{message: whole.message, contact: whole.contact}] = true
 	}
-	revisions, lacksRevisions, err := listMissing(c.revisions, *received.Revisions, received.At)
+	revisions, lacksRevisions, err := listMissing(c.revisions, received.Revisions, received.At)
 	revisions = slices.DeleteFunc(revisions, func(e entry) bool { return isSentWhole[entry{message: e.message, contact: e.contact}] })
 	return append(missing, revisions...), lacksItems || lacksRevisions, err
 }

@@ -1,8 +1,10 @@
 package siblings
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,11 +19,13 @@ import (
 
 const (
 	transfersStateName  = "history_transfers"
+	uploadsStateName    = "history_uploads"
 	fragmentStateFormat = 1
 
 	maxTransferCount = 16
-	// maxFragmentCount is above what the largest message needs.
-	maxFragmentCount = 128
+	// minFragmentSize is in bytes. With it, maxFragmentCount is above what the largest message needs.
+	minFragmentSize  = 256 << 10
+	maxFragmentCount = 1024
 )
 
 // fragment is the first attachment of a mail. The second is a range of the concatenated
@@ -76,18 +80,50 @@ func (t transfer) joinFragments(tx *store.Tx, sizes []int) (attachments []pgpmim
 	return attachments, nil
 }
 
-func (s *Service) submitFragments(ctx context.Context, document []byte, files []pgpmime.Attachment) error {
-	content, next := document, fragment{Device: s.GetDeviceID(), Transfer: rand.Text(), Sizes: []int{len(document)}}
-	for _, file := range files {
-		content, next.Sizes = append(content, file.Data...), append(next.Sizes, len(file.Data))
-	}
-	ranges := slices.Collect(slices.Chunk(content, maxMailSize))
-	for index, data := range ranges {
-		next.Index, next.Count = index, len(ranges)
-		encoded, err := json.Marshal(next)
-		if err == nil {
-			err = s.send(ctx, formatFragment, encoded, []pgpmime.Attachment{{FileName: "fragment", Data: data}})
+// upload is a transfer of which a relay has accepted some fragments, but not all.
+type upload struct {
+	Transfer  string    `json:"transfer"`
+	NextIndex int       `json:"next_index"`
+	UpdatedAt time.Time `json:"updated_at"`
+}
+
+// loadUploads returns the uploads by the digest of their fragments, without those that the siblings have deleted.
+func (s *Service) loadUploads(tx *store.Tx) (map[string]upload, error) {
+	stored, err := profile.LoadJSONState[map[string]upload](tx, uploadsStateName)
+	uploads := make(map[string]upload)
+	for digest, entry := range stored {
+		if s.Clock.Now().Sub(entry.UpdatedAt).Abs() < digestInterval {
+			uploads[digest] = entry
 		}
+	}
+	return uploads, err
+}
+
+// submitFragments sends fragments of fragmentSize bytes. It continues an earlier call with the same arguments.
+func (s *Service) submitFragments(ctx context.Context, document []byte, files []pgpmime.Attachment, fragmentSize int) error {
+	content, sizes := slices.Clip(document), []int{len(document)}
+	for _, file := range files {
+		content, sizes = append(content, file.Data...), append(sizes, len(file.Data))
+	}
+	digest, ranges := fmt.Sprintf("%x %d", sha256.Sum256(content), fragmentSize), slices.Collect(slices.Chunk(content, fragmentSize))
+	uploads, err := profile.Read(s.Profile, s.loadUploads)
+	if err != nil {
+		return err
+	}
+	transferID := cmp.Or(uploads[digest].Transfer, rand.Text())
+	for index := uploads[digest].NextIndex; index < len(ranges); index++ {
+		encoded, err := json.Marshal(fragment{Device: s.GetDeviceID(), Transfer: transferID, Index: index, Count: len(ranges), Sizes: sizes})
+		if err == nil {
+			err = s.send(ctx, formatFragment, encoded, []pgpmime.Attachment{{FileName: "fragment", Data: ranges[index]}})
+		}
+		if err != nil {
+			return err
+		}
+		// The caller holds the lock of this package, so no other process changes uploads.
+		if uploads[digest] = (upload{Transfer: transferID, NextIndex: index + 1, UpdatedAt: s.Clock.Now()}); index+1 == len(ranges) {
+			delete(uploads, digest)
+		}
+		err = s.Store.Update(context.WithoutCancel(ctx), func(tx *store.Tx) error { return profile.SaveJSONState(tx, uploadsStateName, uploads) })
 		if err != nil {
 			return err
 		}

@@ -14,16 +14,15 @@ import (
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/format/pgpmime"
 )
 
-// The sizes are in bytes. A mail ends before the entry that would exceed maxMailSize.
+// The sizes are in bytes. A mail ends before the entry that would exceed maxMailSize, and a larger entry goes in fragments.
 // After maxRoundSize the sibling has to ask again, so that its mailbox does not fill up.
 const (
 	maxMailSize  = 4 << 20
 	maxRoundSize = 32 << 20
-	// maxWholeSize is the content that fits one mail. A larger history goes in fragments.
-	maxWholeSize = chat.MaxFileSize + chat.MaxTextSize
 	// rowSize is about what a row takes beside its text.
 	rowSize = 512
 )
@@ -37,9 +36,6 @@ type history struct {
 	Contacts []outgoing.SyncedContact `json:"contacts,omitempty"`
 	Groups   []*group.Group           `json:"groups,omitempty"`
 	Messages []historyMessage         `json:"messages,omitempty"`
-	// Cancelled has the messages that were never submitted, which an earlier release would show as
-	// submitted. Their files follow those of Messages.
-	Cancelled []historyMessage `json:"cancelled,omitempty"`
 	// Timers has the timers of Groups that are on, by ID, and those of Contacts that were ever deleted, by fingerprint.
 	Timers map[string]store.Timer `json:"timers,omitempty"`
 	// Revisions are messages, without their files, that the sibling has in another state.
@@ -47,11 +43,9 @@ type history struct {
 	// HasMore asks the sibling for another comparison.
 	HasMore bool `json:"has_more,omitempty"`
 
-	files []pgpmime.Attachment
-	// cancelledFileCount counts the last of files, which belong to Cancelled.
-	cancelledFileCount int
-	size               int
-	hasContact         map[profile.Fingerprint]bool
+	files      []pgpmime.Attachment
+	size       int
+	hasContact map[profile.Fingerprint]bool
 	// groupsWithMembers has the IDs that addMembers has handled, also for the earlier mails of one call of sendHistory.
 	groupsWithMembers []string
 	// postponed has the entries that addEntry has left for the end.
@@ -74,7 +68,7 @@ type historyMessage struct {
 	Attempts  []historyAttempt     `json:"attempts,omitempty"`
 	// Failure is the reason for a cancellation.
 	Failure string `json:"failure,omitempty"`
-	// StoredAt is that of the sending device, and zero from an earlier release.
+	// StoredAt is that of the sending device, and zero for a tombstone.
 	StoredAt time.Time `json:"stored_at,omitzero"`
 }
 
@@ -82,8 +76,6 @@ type historyMessage struct {
 type round struct {
 	Items []ledger.Item `json:"items,omitempty"`
 	Size  int           `json:"size,omitempty"`
-	// omitsFragments is true if the request is from an earlier release, which would discard them and ask again.
-	omitsFragments bool
 }
 
 // addMail records the entries that were added to mail, except those that it has postponed.
@@ -117,10 +109,7 @@ func (s *Service) sendHistory(ctx context.Context, entries []entry, sent *round)
 			return err
 		}
 		added := candidates[:len(candidates)-len(entries)]
-		if !sent.omitsFragments {
-			entries = append(entries, mail.postponed...)
-		}
-		if mail.size == 0 {
+		if entries = append(entries, mail.postponed...); mail.size == 0 {
 			continue
 		}
 		// A sibling ignores the revisions and cancelled messages that it has deleted, so those alone start no round.
@@ -136,6 +125,7 @@ func (s *Service) sendHistory(ctx context.Context, entries []entry, sent *round)
 	return nil
 }
 
+// submitHistory sends smaller fragments after a refusal, which the relay's size limit may have caused.
 func (s *Service) submitHistory(ctx context.Context, mail history) error {
 	document, err := json.Marshal(mail)
 	if err != nil {
@@ -145,13 +135,17 @@ func (s *Service) submitHistory(ctx context.Context, mail history) error {
 	for _, file := range mail.files {
 		size += len(file.Data)
 	}
-	if needsFragments(size, len(mail.files)) {
-		return s.submitFragments(ctx, document, mail.files)
+	for limit := maxMailSize; ; limit = max(min(limit, size)/2, minFragmentSize) {
+		if size > limit || len(mail.files) > maxFileCount {
+			err = s.submitFragments(ctx, document, mail.files, limit)
+		} else {
+			err = s.send(ctx, formatHistory, document, mail.files)
+		}
+		if !errors.Is(err, submit.ErrRefused) || min(limit, size) <= minFragmentSize {
+			return err
+		}
 	}
-	return s.send(ctx, formatHistory, document, mail.files)
 }
-
-func needsFragments(size, fileCount int) bool { return size > maxWholeSize || fileCount > maxFileCount }
 
 // addEntry returns false if the mail is too full.
 func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, error) {
@@ -189,8 +183,8 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 		size += attachment.Size
 	}
 	fileCount := len(message.Details.Attachments)
-	// An earlier release cannot read fragments, and must get all other entries.
-	if needsFragments(size, fileCount) && !added.isPostponed {
+	// A transfer of many fragments must not delay the other entries.
+	if size > maxMailSize && !added.isPostponed {
 		added.isPostponed = true
 		h.postponed = append(h.postponed, added)
 		return true, nil
@@ -198,20 +192,17 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 	if h.size > 0 && (h.size+size > maxMailSize || len(h.files)+fileCount > maxFileCount) {
 		return false, nil
 	}
-	var files []pgpmime.Attachment
 	for index := range message.Details.Attachments {
 		data, _, err := tx.GetAttachmentData(row.ID, index)
 		if err != nil {
 			return false, err
 		}
-		files = append(files, pgpmime.Attachment{FileName: "file", MediaType: "application/octet-stream", Data: data})
+		h.files = append(h.files, pgpmime.Attachment{FileName: "file", MediaType: "application/octet-stream", Data: data})
 	}
-	if h.size += size; isCancelled {
+	if isCancelled {
 		message.Failure = row.Failure
-		h.Cancelled, h.files, h.cancelledFileCount = append(h.Cancelled, message), append(h.files, files...), h.cancelledFileCount+fileCount
-	} else {
-		h.Messages, h.files = append(h.Messages, message), slices.Insert(h.files, len(h.files)-h.cancelledFileCount, files...)
 	}
+	h.Messages, h.size = append(h.Messages, message), h.size+size
 	// No other mail may have told the sibling of the group.
 	if isCancelled && !slices.ContainsFunc(h.Groups, func(state *group.Group) bool { return state.ID == row.Group }) {
 		if err := h.addGroup(tx, row.Group); err != nil {
@@ -286,7 +277,6 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 	if incoming.Err = json.Unmarshal(attachments[0].Data, &received); incoming.Err != nil || received.Device == s.GetDeviceID() {
 		return nil //nolint:nilerr // The fault is that of the mail.
 	}
-	received.Messages = append(received.Messages, received.Cancelled...)
 	for _, message := range received.Messages {
 		fileCount := len(message.Details.Attachments)
 		if fileCount > len(files) {

@@ -65,8 +65,8 @@ type summary struct {
 	At     time.Time        `json:"at"`
 	// Value covers, for a digest, only the messages that were sent before At.
 	Value []byte `json:"value"`
-	// Revisions is like Value, for the entries of listRevisions. It is nil from an earlier release.
-	Revisions *[]byte `json:"revisions,omitempty"`
+	// Revisions is like Value, for the entries of listRevisions.
+	Revisions []byte `json:"revisions"`
 	// Placeholders is, in a digest, the inventory of the rows with store.MessageDetails.IsPlaceholder.
 	Placeholders []byte `json:"placeholders,omitempty"`
 	// IsAnswer is set in an inventory that answers another, and ends the exchange.
@@ -282,7 +282,7 @@ func (s *Service) answerDigest(ctx context.Context, received summary, sent *roun
 	if isRequested {
 		return s.sendRequestedInventory(ctx) // An equal digest postpones that of this device.
 	}
-	if !bytes.Equal(own.Value, received.Value) || received.Revisions != nil && !bytes.Equal(*own.Revisions, *received.Revisions) {
+	if !bytes.Equal(own.Value, received.Value) || !bytes.Equal(own.Revisions, received.Revisions) {
 		return s.sendInventory(ctx, false)
 	}
 	if len(own.Placeholders) > 0 {
@@ -307,7 +307,6 @@ func (s *Service) answerInventory(ctx context.Context, received summary, sent *r
 		s.Logger.Warn("inventory of another device discarded", "error", err)
 		return nil
 	}
-	sent.omitsFragments = received.Revisions == nil
 	if err := s.sendHistory(ctx, missing, sent); err != nil || !lacksItems || received.IsAnswer {
 		return err
 	}
@@ -320,7 +319,7 @@ func (s *Service) sendInventory(ctx context.Context, isAnswer bool) error {
 	if err != nil {
 		return err
 	}
-	return s.sendSummary(ctx, formatInventory, summary{At: now, Value: newInventory(own.entries).Encode(), Revisions: new(newInventory(own.revisions).Encode()), IsAnswer: isAnswer})
+	return s.sendSummary(ctx, formatInventory, summary{At: now, Value: newInventory(own.entries).Encode(), Revisions: newInventory(own.revisions).Encode(), IsAnswer: isAnswer})
 }
 
 func (s *Service) sendSummary(ctx context.Context, format string, sent summary) error {
