@@ -42,7 +42,7 @@ type State struct {
 	// Cancellations is never modified in place.
 	Cancellations []Cancellation `json:"cancellations,omitempty"`
 	// InviteRevisions is by group ID, or "" for the one-to-one link. A greater revision withdraws
-	// the invite links of all devices.
+	// the invite links of all devices. For the other keys, see RecordInviteEnd.
 	InviteRevisions map[string]int64 `json:"invite_revisions,omitempty"`
 }
 
@@ -120,6 +120,9 @@ func (s *State) Digest() string {
 	for _, device := range s.Devices {
 		data = strconv.AppendBool(append(append(data, device.ID...), 1), device.Unlinked)
 		data = strconv.AppendInt(data, int64(device.RelinkCount), 10)
+		if device.Split != (Split{}) {
+			data = strconv.AppendBool(append(append(data, 7), device.Split.Location...), device.Split.IsRemoved)
+		}
 	}
 	for _, groupID := range slices.Sorted(maps.Keys(s.InviteRevisions)) {
 		data = strconv.AppendInt(append(append(data, groupID...), 3), s.InviteRevisions[groupID], 10)
@@ -225,6 +228,10 @@ type Device struct {
 	RelinkCount int  `json:"relink_count,omitempty"`
 	// SharedCursor is zero unless the device is a successor. A copy that lacks that mail is outdated too.
 	SharedCursor SharedCursor `json:"shared_cursor,omitzero"`
+	// Location is that of the profile for this value of RelinkCount. In a removal, it says which copy is meant.
+	Location Location `json:"location,omitempty"`
+	// Split is zero unless the device is a successor.
+	Split Split `json:"split,omitzero"`
 }
 
 func compareDevices(a, b Device) int { return cmp.Compare(a.ID, b.ID) }
@@ -234,10 +241,15 @@ func (d *Device) merge(other Device) bool {
 	d.LinkedAt = min(d.LinkedAt, other.LinkedAt)
 	d.Name = max(d.Name, other.Name)
 	d.Reserved = d.Reserved || other.Reserved
+	if other.RelinkCount > d.RelinkCount {
+		d.Location = ""
+	}
 	if other.RelinkCount >= d.RelinkCount {
+		d.Location = d.Location.merge(other.Location)
 		d.Unlinked, d.RelinkCount = other.Unlinked || d.Unlinked && other.RelinkCount == d.RelinkCount, other.RelinkCount
 	}
 	d.SharedCursor = cmp.Or(d.SharedCursor, other.SharedCursor)
+	d.Split = Split{Location: d.Split.Location.merge(other.Split.Location), IsRemoved: d.Split.IsRemoved || other.Split.IsRemoved}
 	return *d != before
 }
 

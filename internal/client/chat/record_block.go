@@ -41,6 +41,9 @@ func (c *Service) isSenderBlocked(tx *store.Tx, sender store.Contact, incoming *
 	if !sender.Blocked {
 		return false, nil
 	}
+	if isEarlier, err := precedesUnpublishedBlock(tx, sender, incoming); err != nil || isEarlier {
+		return false, err
+	}
 	if restored, err := profile.LoadJSONState[string](tx, restoredDeviceStateName); err != nil || restored != string(c.GetDeviceID()) {
 		return true, err
 	}

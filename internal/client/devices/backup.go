@@ -15,11 +15,13 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
 
 // A backup is backupHeader and then a snapshot of the profile, encrypted with a
-// passphrase: Argon2 and OCB, as in RFC 9580, sections 5.3.2 and 5.13.2.
+// passphrase: Argon2 and OCB, as in RFC 9580, sections 5.3.2 and 5.13.2. The file name in the
+// encrypted data is the account.Location of the profile, and empty in the backups of earlier releases.
 const backupHeader = "vostok profile backup 1\n"
 
 var (
@@ -44,12 +46,16 @@ func (c *Service) Backup(ctx context.Context, path, passphrase string) error {
 	if err := errors.Join(c.Store.CheckOutputPath(path), atomicfile.CheckReplaceable(path, "profile backup", isBackup)); err != nil {
 		return err
 	}
+	location, err := profile.Read(c.Profile, func(tx *store.Tx) (account.Location, error) { return computeLocation(tx), nil })
+	if err != nil {
+		return err
+	}
 	config := &packet.Config{DefaultCipher: packet.CipherAES256, AEADConfig: &packet.AEADConfig{}, S2KConfig: &s2k.Config{S2KMode: s2k.Argon2S2K}}
 	return atomicfile.WriteStream(path, 0o600, func(output io.Writer) error {
 		if _, err := io.WriteString(output, backupHeader); err != nil {
 			return err
 		}
-		plaintext, err := openpgp.SymmetricallyEncrypt(output, []byte(passphrase), &openpgp.FileHints{IsBinary: true}, config)
+		plaintext, err := openpgp.SymmetricallyEncrypt(output, []byte(passphrase), &openpgp.FileHints{IsBinary: true, FileName: string(location)}, config)
 		if err != nil {
 			return err
 		}
@@ -95,7 +101,12 @@ func (c *Service) Restore(ctx context.Context, directory string, backup io.Reade
 	return c.createDevice(ctx, directory, damageReporter{message.UnverifiedBody}, func(tx *store.Tx, state *account.State, original account.Device) (string, error) {
 		if !options.KeepOriginal {
 			original.Unlinked, original.RelinkCount = true, original.RelinkCount+restoreRelinkIncrement
+			original.Location = account.Location(message.LiteralData.FileName)
 			state.PutDevice(original)
+			// A release that wrote no location did not record the ends of links to groups either.
+			if err := chat.RestoreInvitations(tx, state, original.ID, c.DeviceID, original.Location != ""); err != nil {
+				return "", err
+			}
 		}
 		return cmp.Or(options.DeviceName, original.Name), errors.Join(move.RequestStateMail(tx), chat.MarkRestored(tx, c.DeviceID), prepare(tx))
 	})

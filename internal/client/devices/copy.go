@@ -1,7 +1,12 @@
 package devices
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -28,17 +33,19 @@ const removalRelinkIncrement = 1 << 16
 // restoreRelinkIncrement is the same for a restore, which also outranks the relink after a mutual removal.
 const restoreRelinkIncrement = removalRelinkIncrement << 8
 
-// listUnseenSuccessors returns the successors of a removed device that its remover did not know.
-func listUnseenSuccessors(state *account.State, removed account.Device) (successors []account.Device) {
-	if !removed.Unlinked || removed.RelinkCount < removalRelinkIncrement {
-		return nil
-	}
-	// The device may have survived the known mutual removals, and one since a backup.
-	maxCount := removed.RelinkCount%restoreRelinkIncrement + removalRelinkIncrement
-	for count := removed.RelinkCount % removalRelinkIncrement; count <= maxCount; count += removalRelinkIncrement {
+// computeLocation returns the location of the profile of tx.
+func computeLocation(tx *store.Tx) account.Location {
+	hostName, _ := os.Hostname() // Without it, more copies look alike, and a removal extends to them.
+	directory, _ := filepath.EvalSymlinks(tx.GetDirectory())
+	return account.Location(fmt.Sprintf("%.8x", sha256.Sum256([]byte(hostName+"\x00"+cmp.Or(directory, tx.GetDirectory())))))
+}
+
+// listSuccessors returns the successors of the device id for the values of RelinkCount from minCount to maxCount.
+func listSuccessors(state *account.State, id profile.DeviceID, minCount, maxCount int) (successors []account.Device) {
+	for count := minCount; count <= maxCount; count += removalRelinkIncrement {
 		// Each relink has followed the addition of an entry.
 		for offset := range state.Devices {
-			prefix := account.Device{ID: removed.ID, RelinkCount: count + offset}.ComputeSuccessorPrefix()
+			prefix := account.Device{ID: id, RelinkCount: count + offset}.ComputeSuccessorPrefix()
 			for _, device := range state.Devices {
 				if strings.HasPrefix(string(device.ID), prefix) {
 					successors = append(successors, device)
@@ -49,19 +56,40 @@ func listUnseenSuccessors(state *account.State, removed account.Device) (success
 	return successors
 }
 
+// listUnseenSuccessors returns the successors of a removed device that its remover did not know.
+func listUnseenSuccessors(state *account.State, removed account.Device) []account.Device {
+	if !removed.Unlinked || removed.RelinkCount < removalRelinkIncrement {
+		return nil
+	}
+	// The device may have survived the known mutual removals, and one since a backup.
+	return listSuccessors(state, removed.ID, removed.RelinkCount%removalRelinkIncrement, removed.RelinkCount%restoreRelinkIncrement+removalRelinkIncrement)
+}
+
 // listReplacedSuccessors returns the removals that follow from a restore or another removal, and that state
-// lacks. Nothing shows which copy of a profile the user meant, so a removal extends to all.
+// lacks. A removal extends to each successor, unless it names the location of the copy from which that has split.
 func listReplacedSuccessors(state *account.State) (removals []account.Device) {
 	for _, original := range state.Devices {
 		relinkCount := original.RelinkCount - original.RelinkCount%removalRelinkIncrement
 		for _, device := range listUnseenSuccessors(state, original) {
-			if device.RelinkCount < relinkCount {
-				device.Unlinked, device.RelinkCount = true, relinkCount
-				removals = append(removals, device)
+			isNamed := original.Location.Matches(device.Location)
+			if device.RelinkCount >= relinkCount || !isNamed && original.Location.Matches(device.Split.Location) {
+				continue
 			}
+			if device.Unlinked, device.RelinkCount = true, relinkCount; !isNamed {
+				device.Location = account.AmbiguousLocation
+			}
+			removals = append(removals, device)
 		}
 	}
 	return removals
+}
+
+// isRemovalOfOtherCopy reports whether the removal of self, whose profile is at location, names a copy
+// that has since taken a successor ID.
+func isRemovalOfOtherCopy(state *account.State, self account.Device, location account.Location) bool {
+	return location != self.Location && slices.ContainsFunc(listUnseenSuccessors(state, self), func(successor account.Device) bool {
+		return successor.Location.Matches(self.Location) && successor.Split == account.Split{Location: location}
+	})
 }
 
 // ReplaceSharedID replaces sharedID with a successor in the profile and in state. It does nothing if
@@ -103,13 +131,17 @@ func (c *Service) succeedDevice(tx *store.Tx, state *account.State, predecessor 
 	}
 	prefix := predecessor.ComputeSuccessorPrefix()
 	id := profile.DeviceID(prefix) + profile.GenerateDeviceID()[len(prefix):]
-	state.PutDevice(account.Device{ID: id, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: predecessor.Name, SharedCursor: cursor})
+	state.PutDevice(account.Device{ID: id, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: predecessor.Name, SharedCursor: cursor, Location: computeLocation(tx)})
 	return true, errors.Join(chat.TransferInvitations(tx, c.GetDeviceID(), id), c.ReplaceDeviceID(tx, id), requestLinkPublication(tx))
 }
 
 // relinkCopy makes device a sibling of its successor.
 func (c *Service) relinkCopy(tx *store.Tx, state *account.State, device account.Device) error {
 	c.Logger.Warn("a copy of this profile is now a separate device; if it is not in use, remove it with 'vostok device remove'")
+	successor, _ := state.FindSuccessor(device)
+	device.Location = computeLocation(tx)
+	successor.Split.Location = device.Location
+	state.PutDevice(successor)
 	raiseRelinkCount(state, device)
 	return errors.Join(requestLinkPublication(tx), siblings.ScheduleComparison(tx))
 }

@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/siblings"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
 )
@@ -79,10 +80,13 @@ func (c *Service) ListDevices() ([]Device, error) {
 // reservation is removed with RemoveDevice.
 func (c *Service) ExportDevice(ctx context.Context, path string) error {
 	reservation := account.Device{ID: profile.GenerateDeviceID(), LinkedAt: account.NewTimestamp(c.Clock.Now()), Reserved: true}
-	reserve := func(state *account.State) error {
+	reserve := func(tx *store.Tx, state *account.State) error {
 		if len(state.ListLinkedDevices()) >= MaxDevices {
 			return fmt.Errorf("the account has %d devices, which is the limit; remove one first", MaxDevices)
 		}
+		self := findDevice(state, c.GetDeviceID())
+		self.Location = computeLocation(tx)
+		state.PutDevice(self)
 		state.PutDevice(reservation)
 		return nil
 	}
@@ -104,7 +108,7 @@ func (c *Service) ExportDevice(ctx context.Context, path string) error {
 		c.Logger.Warn("the link file is written, but a power failure may remove it", "error", err)
 	case err != nil && isReserved:
 		reservation.Unlinked = true
-		err = errors.Join(err, c.updateDevices(context.WithoutCancel(ctx), func(state *account.State) error {
+		err = errors.Join(err, c.updateDevices(context.WithoutCancel(ctx), func(_ *store.Tx, state *account.State) error {
 			state.PutDevice(reservation)
 			return nil
 		}))
@@ -145,7 +149,7 @@ func (c *Service) createDevice(ctx context.Context, directory string, snapshot i
 		if err != nil {
 			return err
 		}
-		stored.State.PutDevice(account.Device{ID: c.DeviceID, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: profile.NormalizeName(name)})
+		stored.State.PutDevice(account.Device{ID: c.DeviceID, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: profile.NormalizeName(name), Location: computeLocation(tx)})
 		// The rest of the progress describes the other device's clock and requests.
 		stored.Progress = announce.Progress{Drains: stored.Progress.Drains}
 		return errors.Join(c.Save(tx), c.Records.SaveAccount(tx, stored), tx.ResetAcknowledgements())
@@ -178,8 +182,12 @@ func (c *Service) RemoveDevice(ctx context.Context, query string) (Device, error
 		return Device{}, errors.New("a device cannot remove itself; remove it on another device")
 	}
 	removed := matches[0]
-	err = c.updateDevices(ctx, func(state *account.State) error {
+	err = c.updateDevices(ctx, func(_ *store.Tx, state *account.State) error {
 		device := findDevice(state, removed.ID)
+		for _, successor := range listSuccessors(state, device.ID, 0, device.RelinkCount) {
+			successor.Split.IsRemoved = true
+			state.PutDevice(successor)
+		}
 		device.Unlinked, device.RelinkCount = true, device.RelinkCount+removalRelinkIncrement
 		state.PutDevice(device)
 		return nil
@@ -192,12 +200,12 @@ func (c *Service) RemoveDevice(ctx context.Context, query string) (Device, error
 }
 
 // updateDevices refuses to edit the devices of an account that this one has left.
-func (c *Service) updateDevices(ctx context.Context, edit func(*account.State) error) error {
-	return c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
+func (c *Service) updateDevices(ctx context.Context, edit func(*store.Tx, *account.State) error) error {
+	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
 		if !slices.Contains(a.State.ListLinkedDevices(), c.GetDeviceID()) {
 			return ErrDeviceRemoved
 		}
-		return edit(a.State)
+		return edit(tx, a.State)
 	})
 }
 
@@ -253,8 +261,8 @@ func findDevice(state *account.State, id profile.DeviceID) account.Device {
 // CheckDeviceLinked returns ErrDeviceRemoved if this device was removed. It then
 // also withdraws the links that it renewed before it knew.
 //
-// It links this device again if a copy of its profile has unlinked it, or if devices have removed
-// each other and none is left.
+// It links this device again if a copy of its profile has unlinked it, if the removal meant that
+// copy, or if devices have removed each other and none is left.
 func (c *Service) CheckDeviceLinked(ctx context.Context) error {
 	a, err := c.Records.ReadAccount()
 	if err != nil || slices.Contains(a.State.ListLinkedDevices(), c.GetDeviceID()) && len(listReplacedSuccessors(a.State)) == 0 {
@@ -291,6 +299,11 @@ func (c *Service) relinkDevice(tx *store.Tx, state *account.State) (isLinked boo
 			return isReplaced, err
 		}
 		return true, c.relinkCopy(tx, state, self)
+	}
+	if location := computeLocation(tx); isRemovalOfOtherCopy(state, self, location) {
+		self.Location = location
+		raiseRelinkCount(state, self)
+		return true, errors.Join(requestLinkPublication(tx), siblings.ScheduleComparison(tx))
 	}
 	if slices.ContainsFunc(state.Devices, func(device account.Device) bool { return state.IsLinked(device) && !device.Reserved }) {
 		return false, nil

@@ -30,7 +30,9 @@ func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profil
 	if err != nil {
 		return chat.Group{}, err
 	}
-	return c.Chat.RemoveGroupMember(ctx, id, member)
+	changed, err := c.Chat.RemoveGroupMember(ctx, id, member)
+	c.publishInviteEnd(ctx, id)
+	return changed, err
 }
 
 // RenameGroup is the method of package client, which reads before it acts.

@@ -27,3 +27,15 @@ func (c *Client) WithdrawInviteLink(groupID string) error {
 	c.LogFailure(context.Background(), "withdraw the link on your other devices", err)
 	return nil
 }
+
+// publishInviteEnd writes the account record if this account has ended a link to groupID, so that no
+// restore revives the link. Sync and Run make up for a failure.
+func (c *Client) publishInviteEnd(ctx context.Context, groupID string) {
+	a, err := c.Records.ReadAccount()
+	if err == nil && a.State.GetInviteEndCount(groupID) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, changeRefreshTimeout)
+		defer cancel()
+		_, err = c.announceChange(ctx, false)
+	}
+	c.LogFailure(ctx, "record the end of the invite link", err)
+}

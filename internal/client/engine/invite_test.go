@@ -21,6 +21,7 @@ func TestInviteLinkLastsUntilAnyDeviceWithdrawsIt(t *testing.T) {
 			requireNoError(d.t, d.linkSibling().WithdrawInviteLink(""))
 			return d
 		}, false},
+		"restore": {func(d *testDevice) *testDevice { return d.restoreBackup(false) }, true},
 		"reset after the backup": {func(d *testDevice) *testDevice {
 			backup := d.writeBackup()
 			requireNoError(d.t, d.WithdrawInviteLink(""))

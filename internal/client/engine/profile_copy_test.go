@@ -10,7 +10,6 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/knownissue"
 )
 
 // copyProfile closes d, and opens its directory and a copy of that.
@@ -198,10 +197,46 @@ func TestRestoreRemovesTheBackupsWriterUnderEitherID(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoreRemovesASeparateCopy(t *testing.T) {
-	_, copied := restoreBackupFromBeforeASplit(t, false)
-	err := copied.Sync(t.Context())
-	knownissue.ExpectFailure(t, err == nil, "Sync of the copy = %v", err)
+func TestRestoreKeepsASeparateCopyUnderEitherID(t *testing.T) {
+	for name, isCopyFirst := range map[string]bool{"successor ID": false, "same ID": true} {
+		t.Run(name, func(t *testing.T) {
+			original, copied := restoreBackupFromBeforeASplit(t, isCopyFirst)
+			copied.expectRemoval(false)
+			original.expectRemoval(true)
+			copied.expectRemoval(false)
+			copied.expectDeviceCount(2)
+		})
+	}
+}
+
+func TestRestoreRemovesTheCopyThatWroteTheBackup(t *testing.T) {
+	for name, isCopyFirst := range map[string]bool{"successor ID": false, "same ID": true} {
+		t.Run(name, func(t *testing.T) {
+			_, alice, bob := startChat(t, 2)
+			first, second := bob.copyProfile()
+			writer, other := second, first
+			backup := writer.writeBackup()
+			alice.sendText(writer, "1", chat.MessageStateSubmitted)
+			if isCopyFirst {
+				first, second = second, first
+			}
+			syncInTurn(first, second, first)
+			syncInTurn(writer.restoreFrom(backup, false))
+			other.expectRemoval(false)
+			writer.expectRemoval(true)
+		})
+	}
+}
+
+func TestRestoreRevivesNoRemovedCopy(t *testing.T) {
+	_, alice, bob := startChat(t, 2)
+	backup := bob.writeBackup()
+	original, copied := bob.splitProfile(alice, true)
+	_, err := original.RemoveDevice(t.Context(), string(copied.GetDeviceID()))
+	requireNoError(t, err)
+	syncInTurn(original.restoreFrom(backup, false))
+	copied.expectRemoval(true)
+	original.expectRemoval(true)
 }
 
 func TestRestoreRemovesTheSurvivorOfAMutualRemoval(t *testing.T) {
@@ -247,10 +282,15 @@ func TestRemovalOutranksAConcurrentSplit(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOfflineRemovalRemovesASeparateCopy(t *testing.T) {
-	_, copied := removeDeviceDuringASplit(t, false)
-	err := copied.Sync(t.Context())
-	knownissue.ExpectFailure(t, err == nil, "Sync of the copy = %v", err)
+func TestOfflineRemovalKeepsASeparateCopyUnderEitherID(t *testing.T) {
+	for name, isCopyFirst := range map[string]bool{"successor ID": false, "same ID": true} {
+		t.Run(name, func(t *testing.T) {
+			original, copied := removeDeviceDuringASplit(t, isCopyFirst)
+			copied.expectRemoval(false)
+			original.expectRemoval(true)
+			copied.expectDeviceCount(2)
+		})
+	}
 }
 
 func TestRelayRollbackLinksNoSucceededID(t *testing.T) {

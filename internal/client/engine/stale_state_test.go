@@ -15,7 +15,6 @@ import (
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/vcard"
-	"example.org/vostok/internal/knownissue"
 )
 
 func TestRestoredProfileAdoptsTheNewerTimer(t *testing.T) {
@@ -123,26 +122,30 @@ func TestBlockedMemberUndoesTheirRemoval(t *testing.T) {
 }
 
 func TestRestoreKeepsNoLinkThatMayBeWithdrawn(t *testing.T) {
-	for _, cause := range []string{"removal", "earlier schema", "sibling", "removal with a later sibling"} {
+	for _, cause := range []string{"removal", "earlier schema", "removal by a sibling", "removal with a later sibling"} {
 		t.Run(cause, func(t *testing.T) {
 			group, alice, _, carol := startGroup(t)
 			text, err := alice.GetInviteLink(group.ID)
 			link, parseErr := invitation.Parse(text)
 			requireNoError(t, errors.Join(err, parseErr))
+			remover := alice
 			switch cause {
 			case "earlier schema":
 				requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
 					return tx.PutInvitation(store.Invitation{Group: group.ID, Token: link.Token, Scope: fmt.Sprint(alice.DeviceID, record.Key{})})
 				}))
-			case "sibling":
-				alice.linkSibling()
+			case "removal by a sibling":
+				remover = alice.linkSibling()
 			}
 			backup := alice.writeBackup()
 			if cause == "removal with a later sibling" {
 				alice.linkSibling()
 			}
 			if strings.HasPrefix(cause, "removal") {
-				alice.requireGroup(alice.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint()))
+				remover.requireGroup(remover.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint()))
+			}
+			if remover != alice {
+				syncInTurn(alice)
 			}
 			if current, err := alice.restoreFrom(backup, false).GetInviteLink(group.ID); err != nil || current == text {
 				t.Errorf("GetInviteLink returned the earlier link, or the error %v", err)
@@ -210,10 +213,23 @@ func TestSiblingKeepsALinkThatWasMadeAfterARemoval(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestoreEndsInviteLinks(t *testing.T) {
-	_, alice, _ := startChat(t, 2)
-	before, beforeErr := alice.GetInviteLink("")
-	after, err := alice.restoreBackup(false).GetInviteLink("")
-	requireNoError(t, errors.Join(beforeErr, err))
-	knownissue.ExpectFailure(t, after == before, "the restored device has a new link, expected the earlier one")
+func TestRestoreKeepsInviteLinksUnlessTheOriginalStays(t *testing.T) {
+	for _, keepsOriginal := range []bool{false, true} {
+		t.Run(fmt.Sprint("keepsOriginal ", keepsOriginal), func(t *testing.T) {
+			group, alice, _, _ := startGroup(t)
+			getLinks := func(device *testDevice) [2]string {
+				contactLink, contactErr := device.GetInviteLink("")
+				groupLink, err := device.GetInviteLink(group.ID)
+				requireNoError(t, errors.Join(contactErr, err))
+				return [2]string{contactLink, groupLink}
+			}
+			before := getLinks(alice)
+			after := getLinks(alice.restoreBackup(keepsOriginal).restoreBackup(keepsOriginal))
+			for index := range before {
+				if isKept := after[index] == before[index]; isKept == keepsOriginal {
+					t.Errorf("link %d is kept: %t, expected %t", index, isKept, !keepsOriginal)
+				}
+			}
+		})
+	}
 }

@@ -3,10 +3,10 @@ package engine
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
-	"example.org/vostok/internal/knownissue"
 )
 
 // listInboxesAfterBlock calls block on one of two siblings while a message of the contact waits in their mailbox.
@@ -28,7 +28,18 @@ func TestSiblingsAgreeOnMailThatPrecedesABlock(t *testing.T) {
 	}
 }
 
-func TestKnownIssueOfflineBlockDiscardsMailThatSiblingsShow(t *testing.T) {
-	blocking, sibling := listInboxesAfterBlock(t, (*Client).Block)
-	knownissue.ExpectFailure(t, slices.Equal(blocking, sibling), "the inbox is %q, expected the sibling's %q", blocking, sibling)
+func TestSiblingsAgreeOnMailThatPrecedesAnOfflineBlock(t *testing.T) {
+	if blocking, sibling := listInboxesAfterBlock(t, (*Client).Block); !slices.Equal(blocking, sibling) {
+		t.Errorf("the inbox is %q, expected the sibling's %q", blocking, sibling)
+	}
+}
+
+func TestOfflineBlockDiscardsLaterMail(t *testing.T) {
+	relays, bob, laptop := startChat(t, 2)
+	laptop.importDevice(bob)
+	laptop.linkSibling()
+	requireNoError(t, laptop.Block(bob.Fingerprint()))
+	relays.Clock().Jump(time.Millisecond)
+	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	laptop.syncAndExpectInbox()
 }

@@ -26,6 +26,12 @@ func (tx *Tx) ListQueuedContactChanges(limit int) ([]ContactChange, error) {
 	}, "SELECT id, contact FROM contact_changes ORDER BY id LIMIT ?", limit)
 }
 
+// HasQueuedContactChange reports whether a change of contact awaits submission.
+func (tx *Tx) HasQueuedContactChange(contact cert.Fingerprint) (bool, error) {
+	_, found, err := getRow(tx, decodeColumn[int64], "SELECT id FROM contact_changes WHERE contact = ?", contact.String())
+	return found, err
+}
+
 // DeleteContactChange records that a relay has accepted a change. A later change of
 // the same contact stays queued.
 func (tx *Tx) DeleteContactChange(id int64) error {

@@ -27,6 +27,9 @@ type Tx struct {
 // GetReadRowCount returns the number of rows that the queries of tx have returned.
 func (tx *Tx) GetReadRowCount() int { return tx.readRowCount }
 
+// GetDirectory returns the absolute path of the profile's directory.
+func (tx *Tx) GetDirectory() string { return tx.store.directory }
+
 // OnCommit registers a callback that Update calls once the transaction is
 // durable. The callbacks of one Store run one at a time, in commit order. They
 // may call View, but not Update.
