@@ -2,11 +2,26 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/base64"
 	"fmt"
+	"net/http"
+	"net/url"
 	"slices"
+	"strconv"
 	"time"
 )
+
+// PathFetchedIDs is the account's own fetched index. GET returns a [FetchedPage], and takes
+// QueryMaxAge and QueryCursor. PUT adds the IDs of a [FetchedUpload], and returns a [FetchedReceipt].
+const PathFetchedIDs = PathPrefix + "/fetched-ids"
+
+// QueryMaxAge limits the age of the weeks, and QueryCursor is the Cursor of the previous page.
+const QueryMaxAge, QueryCursor = "max_age", "cursor"
+
+// MaxFetchedPageIDs bounds the IDs of one request or response. An upload is refused if the index
+// would then have more than MaxFetchedIndexIDs.
+const MaxFetchedPageIDs, MaxFetchedIndexIDs = 1 << 14, 1 << 21
 
 // Week is the unit of time of a fetched index.
 const Week = 7 * 24 * time.Hour
@@ -19,6 +34,57 @@ type FetchedWeek struct {
 	// Age is the number of weeks before the current one.
 	Age int            `json:"age"`
 	IDs DeliveryIDList `json:"ids"`
+}
+
+// FetchedPage is a part of a fetched index.
+type FetchedPage struct {
+	// Weeks is oldest first, and has each age once.
+	Weeks []FetchedWeek `json:"weeks,omitempty"`
+	// UID is the UID up to which the acknowledgements of all devices have reached the index.
+	UID uint32 `json:"uid"`
+	// Cursor is empty in the last page.
+	Cursor string `json:"cursor,omitempty"`
+}
+
+// FetchedUpload has IDs from the fetched index of another of the user's mailboxes.
+type FetchedUpload struct {
+	Weeks []FetchedWeek `json:"weeks"`
+}
+
+// FetchedReceipt confirms a FetchedUpload, for as long as the relay's lineage contains Position.
+type FetchedReceipt struct {
+	Position Position `json:"position"`
+}
+
+// ValidateFetchedWeeks checks the ages and the size of one page or upload.
+func ValidateFetchedWeeks(weeks []FetchedWeek) error {
+	idCount := 0
+	for index, week := range weeks {
+		if week.Age < 0 || week.Age > FetchedIndexWeeks {
+			return fmt.Errorf("weeks[%d].age is %d, expected 0 to %d", index, week.Age, FetchedIndexWeeks)
+		}
+		idCount += len(week.IDs)
+	}
+	if idCount > MaxFetchedPageIDs {
+		return fmt.Errorf("weeks has %d IDs, the limit is %d", idCount, MaxFetchedPageIDs)
+	}
+	return nil
+}
+
+// GetFetchedIDs returns the page of the fetched index of login that follows cursor, which is empty
+// for the first. It omits the weeks that are older than maxAge.
+func (c *Client) GetFetchedIDs(ctx context.Context, login Credentials, maxAge int, cursor string) (page FetchedPage, err error) {
+	query := url.Values{QueryMaxAge: {strconv.Itoa(maxAge)}, QueryCursor: {cursor}}
+	if err := c.send(ctx, newRequest(login, http.MethodGet, PathFetchedIDs+"?"+query.Encode(), nil), &page); err != nil {
+		return FetchedPage{}, err
+	}
+	return page, ValidateFetchedWeeks(page.Weeks)
+}
+
+// PutFetchedIDs adds weeks to the fetched index of login. It returns CodeTooLarge if that is full.
+func (c *Client) PutFetchedIDs(ctx context.Context, login Credentials, weeks []FetchedWeek) (receipt FetchedReceipt, err error) {
+	err = c.send(ctx, newRequest(login, http.MethodPut, PathFetchedIDs, FetchedUpload{weeks}), &receipt)
+	return receipt, err
 }
 
 // DeliveryIDList is encoded as the base64 of the concatenated IDs.

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/drains"
 	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/fetchedids"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -61,7 +62,7 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	c.Tunnels.Add(session)
 	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
 	if err = c.detectRestore(ctx, reader, progress); err == nil {
-		err = c.detectProfileCopy(ctx, reader)
+		err = errors.Join(c.detectProfileCopy(ctx, reader), fetchedids.RecordLineage(ctx, c.Profile, mailbox.Address, session.GetLineage()))
 	}
 	if err == nil && session.IsRemoved() {
 		err = c.Drains.NoteRemoval(ctx, mailbox.Address)

@@ -116,6 +116,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		{"drain addresses", store.TopicOther, withoutForce(c.Drains.ReconcileDrains)},
 		{"write locator record", store.TopicOther, withoutForce(c.Records.ReconcileLocator)},
 		{"look up contacts", store.TopicOther | store.TopicLookup, withoutForce(c.Lookups.Reconcile)},
+		{"copy fetched IDs", store.TopicOther | store.TopicSiblings, c.reconcileFetchedIDs},
 		{"delete expired messages", store.TopicChat, c.deleteExpiredMessages},
 		{"verify kept mail", store.TopicChat, c.retryUnverifiedMail},
 		{"answer invitations", store.TopicChat, c.submitHandshakes},

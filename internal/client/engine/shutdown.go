@@ -74,6 +74,7 @@ func (c *Client) saveNotice(tx *store.Tx, mailbox profile.Address, shutdown *api
 		}
 		if slices.Contains(a.State.ListAddresses(), mailbox) {
 			c.EmitOnCommit(tx, ShutdownAnnounced{added})
+			tx.NotifyWatcher() // The fetched index of a closing relay is copied more often.
 		}
 	}
 	return profile.SaveJSONState(tx, noticesStateName, notices)

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 )
 
@@ -63,6 +64,7 @@ type Session struct {
 	acknowledgedUID      uint32
 	// deviceCursors has the arguments of XCURSORS.
 	deviceCursors string
+	lineage       api.Lineage
 	epoch         string
 	isRemoved     bool
 	listing       listing
@@ -151,6 +153,8 @@ func (s *Session) applyCode(name, arguments string) {
 		s.uidNext = uint32(number)
 	case "XACKNOWLEDGED":
 		s.acknowledgedUID = uint32(number)
+	case "XLINEAGE":
+		s.lineage = parseLineage(arguments)
 	case "XCURSORS":
 		s.deviceCursors = arguments
 	case "XQUARANTINED":

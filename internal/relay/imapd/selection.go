@@ -107,6 +107,7 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 	if highestCursor != 0 {
 		s.conn.Print("* OK [XACKNOWLEDGED ", formatNumber(highestCursor), "] by a device\r\n")
 	}
+	s.writeLineage()
 	if cursors := formatCursors(devices); cursors != "" {
 		s.conn.Print("* OK [XCURSORS ", cursors, "] by device\r\n")
 	}

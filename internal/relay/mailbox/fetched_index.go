@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -220,9 +219,32 @@ func (s *Service) VisitFetchedIDs(reader store.Reader, owner address.Address, ma
 	})
 }
 
+// ReadFetchedPage returns as much of VisitFetchedIDs as fits in one page.
+func (s *Service) ReadFetchedPage(reader store.Reader, owner address.Address, maxAge int, cursor string) (page api.FetchedPage, _ error) {
+	current, err := s.openHeader(reader, owner)
+	if err != nil {
+		return page, err
+	}
+	page.UID = current.indexedUID
+	idCount := 0
+	err = s.VisitFetchedIDs(reader, owner, maxAge, cursor, func(row api.FetchedWeek, rowCursor string) bool {
+		if idCount += len(row.IDs); idCount > api.MaxFetchedPageIDs {
+			page.Cursor = cursor
+			return false
+		}
+		if len(page.Weeks) == 0 || page.Weeks[len(page.Weeks)-1].Age != row.Age {
+			page.Weeks = append(page.Weeks, api.FetchedWeek{Age: row.Age})
+		}
+		last := &page.Weeks[len(page.Weeks)-1]
+		last.IDs, cursor = append(last.IDs, row.IDs...), rowCursor
+		return true
+	})
+	return page, err
+}
+
 // AddFetchedIDs adds the IDs that another mailbox of the same user has in its index, at their
 // ages, unless this one has them already. It returns ErrIndexFull if the index
-// would exceed a quarter of the update quota.
+// would exceed api.MaxFetchedIndexIDs or a quarter of the update quota.
 func (s *Service) AddFetchedIDs(tx *store.Tx, owner address.Address, weeks []api.FetchedWeek) error {
 	current, err := s.openMailbox(tx, owner)
 	if err != nil {
@@ -246,7 +268,7 @@ func (s *Service) AddFetchedIDs(tx *store.Tx, owner address.Address, weeks []api
 	if err != nil || len(newIDs) == 0 {
 		return err
 	}
-	idCount, maxIDCount := int64(current.fetchedIDCount)+int64(len(newIDs)), min(s.limits.UpdateQuotaBytes/4/api.DeliveryIDSize, math.MaxInt32)
+	idCount, maxIDCount := int64(current.fetchedIDCount)+int64(len(newIDs)), min(s.limits.UpdateQuotaBytes/4/api.DeliveryIDSize, api.MaxFetchedIndexIDs)
 	if idCount > maxIDCount {
 		return fmt.Errorf("%w: it would have %d IDs, and the limit is %d", ErrIndexFull, idCount, maxIDCount)
 	}

@@ -38,6 +38,7 @@ func (s *Server) buildMailboxServices(ctx context.Context, set *services) error 
 		return err
 	}
 	s.recordUIDSkip(set.mailboxes.GetUIDSkip())
+	set.routes = append(set.routes, httpd.FetchedIDsAPI{Store: s.store, Mailboxes: set.mailboxes, Gate: set.gate}.ListRoutes()...)
 	return nil
 }
 
