@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/fetchedids"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -57,10 +58,11 @@ func (c *Client) announceChange(ctx context.Context, force bool) (time.Time, err
 // locator, so that an old relay that no longer answers delays no update. It ignores
 // their backoffs, which may be from before the change.
 func (c *Client) reconcileChange(ctx context.Context, upload func() error) error {
+	c.LogFailure(ctx, "upload fetched IDs", fetchedids.UploadCopiesOfFailedRelays(ctx, c.Profile))
 	var drainErr, locatorErr error
 	var workers sync.WaitGroup
 	startWorkers := func(force bool) {
-		workers.Go(func() { _, drainErr = c.Drains.ReconcileDrains(ctx, force) })
+		workers.Go(func() { drainErr = c.drainAndCopyFetchedIDs(ctx, force) })
 		workers.Go(func() { _, locatorErr = c.Records.ReconcileLocator(ctx, force) })
 	}
 	before, err := c.Records.ReadAccount()
