@@ -16,12 +16,20 @@ import (
 // QueryMaxAge and QueryCursor. PUT adds the IDs of a [FetchedUpload], and returns a [FetchedReceipt].
 const PathFetchedIDs = PathPrefix + "/fetched-ids"
 
-// QueryMaxAge limits the age of the weeks, and QueryCursor is the Cursor of the previous page.
-const QueryMaxAge, QueryCursor = "max_age", "cursor"
+// The query parameters of GET PathFetchedIDs.
+const (
+	// QueryMaxAge limits the age of the weeks.
+	QueryMaxAge = "max_age"
+	// QueryCursor is the Cursor of the previous page.
+	QueryCursor = "cursor"
+)
 
-// MaxFetchedPageIDs bounds the IDs of one request or response. An upload is refused if the index
-// would then have more than MaxFetchedIndexIDs.
-const MaxFetchedPageIDs, MaxFetchedIndexIDs = 1 << 14, 1 << 21
+const (
+	// MaxFetchedPageIDs bounds the IDs of one request or response.
+	MaxFetchedPageIDs = 1 << 14
+	// MaxFetchedIndexIDs is the size beyond which an index takes no upload.
+	MaxFetchedIndexIDs = 1 << 21
+)
 
 // Week is the unit of time of a fetched index.
 const Week = 7 * 24 * time.Hour
