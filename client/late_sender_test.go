@@ -19,7 +19,6 @@ import (
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/vcard"
-	"example.org/vostok/internal/knownissue"
 )
 
 // requireUpdateCount lets user fetch and upload before it counts the mail of contact.
@@ -115,24 +114,26 @@ func TestRestoredProfileFindsAMoveThatItHadFetchedBefore(t *testing.T) {
 	}
 }
 
-func TestEveryContactAtASharedAddressIsReached(t *testing.T) { requireUpdatesAtASharedAddress(t) }
-
-// A message reaches at most 16 contacts at one address.
-func TestKnownIssueContactsAtASharedAddressExceedTheBudget(t *testing.T) {
-	payloads := map[string]bool{}
-	for _, raw := range requireUpdatesAtASharedAddress(t) {
-		_, payload, err := pgpmime.SplitPackets(raw)
-		if err != nil {
-			t.Fatal(err)
-		}
-		payloads[string(payload)] = true
+func TestContactsAtASharedAddressAreReachedWithinTheBudget(t *testing.T) {
+	for contactCount, expectedCount := range map[int]int{33: 1, 201: 2} {
+		t.Run(fmt.Sprint(contactCount), func(t *testing.T) {
+			payloads := map[string]bool{}
+			for _, raw := range requireUpdatesAtASharedAddress(t, contactCount) {
+				_, payload, err := pgpmime.SplitPackets(raw)
+				if err != nil {
+					t.Fatal(err)
+				}
+				payloads[string(payload)] = true
+			}
+			if len(payloads) != expectedCount {
+				t.Errorf("the set has %d messages, expected %d", len(payloads), expectedCount)
+			}
+		})
 	}
-	knownissue.ExpectFailure(t, len(payloads) == 1, "the set has %d messages, expected 1", len(payloads))
 }
 
-// requireUpdatesAtASharedAddress moves a user with 33 contacts at one address, and returns its mail.
-func requireUpdatesAtASharedAddress(t *testing.T) [][]byte {
-	const contactCount = 33
+// requireUpdatesAtASharedAddress moves a user with contactCount contacts at one address, and returns its mail.
+func requireUpdatesAtASharedAddress(t *testing.T, contactCount int) [][]byte {
 	f := startMoveFixture(t, 3)
 	user, shared := f.createUser(0), f.createStaleContact("shared@relay3.test")
 	for index := range contactCount {

@@ -354,4 +354,4 @@ func (c *Client) ListUploads(ctx context.Context, login Credentials, includesGro
 
 // MaxKeyPacketsPerAddress is how many slices of one update message a mailbox accepts, and so how many
 // recipients of a group can share an address.
-const MaxKeyPacketsPerAddress = 16
+const MaxKeyPacketsPerAddress = 200

@@ -224,14 +224,16 @@ func newUploadBuilder(t testing.TB) uploadBuilder {
 	return uploadBuilder{relaytest.NewAnnouncer(t, buildLogin(0, 0).Address).BuildGroup(certtest.InitialVersion+1, buildMailboxLogin(0).Address)}
 }
 
-// buildUpload discards each result of drawRecipient that the mailbox would refuse
-// because it already has api.MaxKeyPacketsPerAddress in the upload.
+// maxDrawsPerAddress keeps the workload within what every release accepts.
+const maxDrawsPerAddress = 16
+
+// buildUpload discards each result of drawRecipient that has maxDrawsPerAddress in the upload already.
 func (u uploadBuilder) buildUpload(drawRecipient func() address.Address) api.Upload {
 	group := api.Group{SEIPDVersion: u.template.SEIPDVersion, Payload: randomizeTail(u.template.Payload)}
 	drawCounts := make(map[address.Address]int, uploadSize)
 	for len(group.Recipients) < uploadSize {
 		recipient := drawRecipient()
-		if drawCounts[recipient]++; drawCounts[recipient] <= api.MaxKeyPacketsPerAddress {
+		if drawCounts[recipient]++; drawCounts[recipient] <= maxDrawsPerAddress {
 			group.Recipients = append(group.Recipients, api.TaggedRecipient{Address: recipient, KeyPacket: randomizeTail(u.template.Recipients[0].KeyPacket)})
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
@@ -13,8 +12,8 @@ import (
 
 // The benchmarks expect one stored update for each recipient of an upload.
 func TestMailboxesStoreEveryRecipientOfASkewedUpload(t *testing.T) {
-	const drawsPerOwner = api.MaxKeyPacketsPerAddress + 4
-	owners := make([]address.Address, uploadSize/api.MaxKeyPacketsPerAddress+1)
+	const drawsPerOwner = maxDrawsPerAddress + 4
+	owners := make([]address.Address, uploadSize/maxDrawsPerAddress+1)
 	for index := range owners {
 		owners[index] = address.Address(fmt.Sprintf("user%d@%s", index, mailboxtest.Domain))
 	}

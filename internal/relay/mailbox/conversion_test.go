@@ -10,19 +10,20 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/store"
 )
 
-// The fixture is the store of dcdf494 after 400 random deliveries, acknowledgements and
-// deletions, a restore and a power loss, with describeMailbox of each mailbox at that commit.
-func TestMailboxesOfStoreFormat3OpenWhole(t *testing.T) {
-	archive, err := zip.OpenReader("testdata/release-dcdf494.zip")
+// openReleasedStore returns a store that release wrote, and describeMailbox of each mailbox at that commit.
+func openReleasedStore(t *testing.T, release string) (*mailboxtest.Fixture, map[address.Address]mailboxDescription) {
+	archive, err := zip.OpenReader("testdata/release-" + release + ".zip")
 	requireElements(t, []error{err}, nil)
 	var expected map[address.Address]mailboxDescription
 	directory := t.TempDir()
@@ -30,6 +31,43 @@ func TestMailboxesOfStoreFormat3OpenWhole(t *testing.T) {
 	requireElements(t, []error{errors.Join(err, json.Unmarshal(encoded, &expected), os.CopyFS(directory, archive), archive.Close())}, nil)
 	f := mailboxtest.New(t, mailbox.Limits{})
 	f.ReplaceStore(filepath.Join(directory, "store"))
+	return f, expected
+}
+
+// Each mailbox has chat, slices in runs and slices in the journal. alice has two devices, bob none, and carol drains.
+func TestMailboxesOfStoreFormat4OpenWholeAndTakeIDs(t *testing.T) {
+	f, expected := openReleasedStore(t, "8252bf8")
+	requireElements(t, []error{f.Store.Migrate(t.Context(), nil)}, nil)
+	requireElements(t, []int{len(expected)}, 3)
+	for owner, description := range expected {
+		if actual := describeMailbox(f, owner); !reflect.DeepEqual(actual, description) {
+			t.Fatalf("%s is %+v, expected %+v", owner, actual, description)
+		}
+		f.Deliver(addIDs(newChat("chat 11", owner), 1))
+		slice := newSlices(owner)
+		slice.DeliveryIDs = newIDs(2)
+		f.Deliver(slice)
+		f.SimulatePowerLoss()
+		if messages := describeMailbox(f, owner).Messages; len(messages) != len(description.Messages)+1 || !slices.Equal(messages[:len(messages)-1], description.Messages) {
+			t.Fatalf("%s has %q, expected %q and the new slice", owner, messages, description.Messages)
+		}
+		requireElements(t, findStatuses(f, t, owner, 1, 2, 3), stored, stored, absent)
+		f.Acknowledge(owner, "laptop", description.NextUID)
+		f.Acknowledge(owner, "phone", description.NextUID)
+		f.View(func(reader store.Reader) error {
+			page, err := f.Mailboxes.ReadFetchedPage(reader, owner, 1, "")
+			requireElements(t, []int{len(page.Weeks)}, 1)
+			requireElements(t, page.Weeks[0].IDs, api.SortDeliveryIDs(newIDs(1, 2))...)
+			return err
+		})
+	}
+	verifyMailboxes(f)
+}
+
+// The fixture is the store of dcdf494 after 400 random deliveries, acknowledgements and
+// deletions, a restore and a power loss.
+func TestMailboxesOfStoreFormat3OpenWhole(t *testing.T) {
+	f, expected := openReleasedStore(t, "dcdf494")
 	for range 2 {
 		for owner, description := range expected {
 			if actual := describeMailbox(f, owner); !reflect.DeepEqual(actual, description) {

@@ -17,6 +17,8 @@ const (
 	// maxComparedEntries in one transaction.
 	maxComparedUIDs    = 2048
 	maxComparedEntries = 4096
+	// maxSlicesPerTag bounds the slices that containsSlice reads for one key packet.
+	maxSlicesPerTag = 16
 	// minComparisonCost is the cost of starting a scan, in entries.
 	minComparisonCost = 64
 	// maxListedRecipients of a message share a row. Each further one has its own, so
@@ -249,7 +251,7 @@ func (d *delivery) containsSlice(current handle, keyPacket []byte) (bool, error)
 			if !stored.hasPackLocation() {
 				tag = computeTag(stored.keyPacket)
 			}
-			if d.comparisons.scannedCount++; stored.IsSlice() && len(known[tag]) < maxSlicesPerRecipient {
+			if d.comparisons.scannedCount++; stored.IsSlice() && len(known[tag]) < maxSlicesPerTag {
 				known[tag] = append(known[tag], *stored)
 			}
 			return true, nil

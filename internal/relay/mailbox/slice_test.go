@@ -60,7 +60,7 @@ func TestOnlyAnUnusedLocalAddressDefersASlice(t *testing.T) {
 }
 
 func TestKeyPacketsBeyondTheLimitOfOneMailboxAreRefused(t *testing.T) {
-	const limit = 16
+	const limit = 200
 	f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
 	message := newSlices(append(slices.Repeat([]address.Address{alice}, limit+2), bob)...)
 	expected := append(slices.Repeat([]envelope.Status{envelope.Delivered}, limit), envelope.Refused, envelope.Refused, envelope.Delivered)
