@@ -135,6 +135,9 @@ The command fails if a promise was violated or the result of a host is missing.`
 				return addUsageHint(command, errors.New("missing argument DIR"))
 			}
 			merged, err := report.Merge(directories...)
+			if err != nil && outputDirectory != "" {
+				err = errors.Join(err, report.Remove(outputDirectory))
+			}
 			if err != nil {
 				return err
 			}

@@ -18,6 +18,7 @@ import (
 
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/peer"
+	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/run"
 	"example.org/vostok/internal/sim/scenario"
 )
@@ -53,8 +54,11 @@ func newSimRunCommand(app *application) *cobra.Command {
 			if (parsed.hostsFile != "") != command.Flags().Changed("host-index") {
 				return addUsageHint(command, errors.New("--hosts and --host-index must be given together"))
 			}
+			if err := parsed.fillOptions(&options); err != nil {
+				return errors.Join(err, report.Remove(options.ReportDirectory))
+			}
 			settings, err := parsed.loadScenario(arguments[0])
-			if err := errors.Join(err, parsed.fillOptions(&options)); err != nil {
+			if err := errors.Join(err, options.RemoveEarlierResults()); err != nil {
 				return err
 			}
 			defer debug.SetGCPercent(debug.SetGCPercent(simulationGCPercent))

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -58,6 +59,8 @@ type Injector struct {
 	schedule  []instance
 	relays    map[int][]*target
 	clients   []*target
+	// firedCounts has the number of faults that took effect, for each entry of the scenario.
+	firedCounts []atomic.Int64
 	// usedUsers holds the users of whom a disk fault has used a device.
 	usedUsers sync.Map
 
@@ -72,7 +75,7 @@ type Injector struct {
 func New(settings *scenario.Scenario, network *localnet.Network, directory string) (*Injector, error) {
 	i := &Injector{
 		settings: settings, directory: directory, network: network,
-		schedule: drawSchedule(settings), relays: map[int][]*target{},
+		schedule: drawSchedule(settings), relays: map[int][]*target{}, firedCounts: make([]atomic.Int64, len(settings.Faults)),
 	}
 	for number := 1; number <= settings.Relays.Count && len(i.schedule) > 0; number++ {
 		if slices.ContainsFunc(i.schedule, func(fault instance) bool { return fault.relay == number && fault.needsLink() && fault.From == 0 }) {
@@ -164,6 +167,14 @@ func (i *Injector) Run(ctx context.Context, runnerClock *clock.Clock, start time
 	return group.Wait()
 }
 
+// ListFiredCounts returns how many faults have taken effect on this host, for each entry of the scenario.
+func (i *Injector) ListFiredCounts() (counts []int64) {
+	for index := range i.firedCounts {
+		counts = append(counts, i.firedCounts[index].Load())
+	}
+	return counts
+}
+
 func (i *Injector) getElapsed() time.Duration { return i.clock.Now().Sub(i.start) }
 
 func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
@@ -210,6 +221,10 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 	}
 	if event.At = i.getElapsed(); isEffective {
 		event.Flags |= history.Effective
+		i.firedCounts[fault.entryIndex].Add(1)
+	}
+	if fault.IsNeverUndone() {
+		event.Flags |= history.NeverUndone
 	}
 	i.users.Append(event)
 	return err

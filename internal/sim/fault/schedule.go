@@ -17,8 +17,10 @@ import (
 // instance is one fault on one target.
 type instance struct {
 	scenario.Fault
-	failure scenario.Failure
-	start   time.Duration
+	// entryIndex is the index of Fault in the scenario.
+	entryIndex int
+	failure    scenario.Failure
+	start      time.Duration
 	// relay is 0 unless the target is a relay node.
 	relay int
 	// choice picks the client process or the node; random makes all other choices.
@@ -37,7 +39,7 @@ func drawSchedule(settings *scenario.Scenario) []instance {
 			firstChoice := random.IntN(1 << 30)
 			for offset, relay := range drawRelays(settings, fault, random) {
 				schedule = append(schedule, instance{
-					Fault: fault, failure: fault.Kind.GetFailure(), start: start, relay: relay,
+					Fault: fault, entryIndex: index, failure: fault.Kind.GetFailure(), start: start, relay: relay,
 					choice: firstChoice + offset, random: rand.New(rand.NewPCG(random.Uint64(), 0)),
 				})
 				if last := schedule[len(schedule)-1]; fault.From > 0 {

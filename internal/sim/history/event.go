@@ -155,6 +155,8 @@ const (
 	StepsClock
 	// InFinalPhase marks every event of the phase that follows the first audit on real processes.
 	InFinalPhase
+	// NeverUndone marks a fault that lasts for the rest of the run, but removes no relay.
+	NeverUndone
 )
 
 // Event is one observation. Fields that a Kind does not use stay zero and take

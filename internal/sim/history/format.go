@@ -21,7 +21,7 @@ var kindNames = [kindLimit]string{
 // flagNames follows the order of the bits.
 var flagNames = strings.Fields(`audited decrypted unreadable reveals-recipient injected via-old-address
 	immediate no-forward retires-locator effective outage loses-data permanent skips-time on-client on-device restarts outbound-only steps-clock
-	in-final-phase`)
+	in-final-phase never-undone`)
 
 // String describes the event on one line, without the fields that are zero.
 func (e Event) String() string {

@@ -87,7 +87,7 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 			if err == nil && status.Version < result.Version {
 				return errors.Join(errors.New("only the account record has the change"), syncErr)
 			}
-			if state = status.State; err == nil && state == client.ChangeStateSaved && d.host.users.IsReachable(d.id.User) && !d.hasLostRelay() {
+			if state = status.State; err == nil && state == client.ChangeStateSaved && d.canUpload(status.Addresses) {
 				err = errors.Join(fmt.Errorf("the state is still %q", state), syncErr)
 			}
 			return err
@@ -112,6 +112,13 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 	}
 	d.host.addCounts(Counts{Changes: 1})
 	return nil
+}
+
+// canUpload reports whether a relay of one of addresses can still take the updates. If none can, the
+// user goes on to the next action, which may be the move that provides one.
+func (d *device) canUpload(addresses []client.Address) bool {
+	isRunning := func(own client.Address) bool { return !d.host.users.HasStopped(own.Domain(), d.host.GetElapsed()) }
+	return slices.ContainsFunc(addresses, isRunning) && d.host.users.IsReachable(d.id.User) && !d.hasLostRelay()
 }
 
 // isSaveFailure reports whether err is a failure of the profile to store a change. The account record

@@ -108,6 +108,12 @@ func (p *Population) IsStopped(domain string) bool {
 	return stops
 }
 
+// HasStopped reports whether the relay at domain is due to be gone when elapsed has passed.
+func (p *Population) HasStopped(domain string, elapsed time.Duration) bool {
+	stopTime, stops := p.stopTimes[domain]
+	return stops && stopTime <= elapsed
+}
+
 // findRelay returns the relay that holds a position.
 func (p *Population) findRelay(position int) int {
 	return sort.SearchInts(p.relayBounds, position+1)

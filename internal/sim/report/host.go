@@ -15,7 +15,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
+	"strings"
+	"time"
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/check"
@@ -23,10 +26,31 @@ import (
 )
 
 const (
-	formatVersion   = 1
-	hostFilePattern = "host-*.json"
-	maxHostCount    = 100_000
+	formatVersion = 1
+	maxHostCount  = 100_000
 )
+
+// HostFilePattern matches the name of every host's result.
+const HostFilePattern = "host-*.json"
+
+// FormatHostFileName returns the name of the result of the host with the given index.
+func FormatHostFileName(index int) string { return fmt.Sprintf("host-%d.json", index) }
+
+// Remove deletes the report in directory, and the files there whose names match one of hostFilePatterns.
+func Remove(directory string, hostFilePatterns ...string) error {
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, entry := range entries {
+		for _, pattern := range append(hostFilePatterns, "report.json", "report.html") {
+			if matches, _ := filepath.Match(pattern, entry.Name()); matches {
+				err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+			}
+		}
+	}
+	return err
+}
 
 // Run identifies a run. It must be the same on every host.
 type Run struct {
@@ -36,8 +60,35 @@ type Run struct {
 	// RelayHostCount is the number of hosts without users.
 	RelayHostCount int     `json:"relay_host_count,omitempty"`
 	TimeScale      float64 `json:"time_scale"`
+	// Commit is that of the program, with "+dirty" for a modified tree, or "unknown".
+	Commit string `json:"commit"`
+	// Faults are the entries of the scenario.
+	Faults []ConfiguredFault `json:"configured_faults,omitempty"`
 	// Notes state everything that was shortened, sampled or skipped.
 	Notes []string `json:"notes,omitempty"`
+}
+
+// ConfiguredFault is an entry of the scenario's faults.
+type ConfiguredFault struct {
+	Kind       string `json:"kind"`
+	IsOptional bool   `json:"optional,omitempty"`
+}
+
+// ReadCommit returns the value of Run.Commit for the running program.
+func ReadCommit() string {
+	build, found := debug.ReadBuildInfo()
+	if !found {
+		return "unknown"
+	}
+	settings := map[string]string{}
+	for _, setting := range build.Settings {
+		settings[setting.Key] = setting.Value
+	}
+	if settings["vcs.modified"] == "true" {
+		return settings["vcs.revision"] + "+dirty"
+	}
+	// A program that was installed from a module has only its version.
+	return cmp.Or(settings["vcs.revision"], strings.TrimPrefix(build.Main.Version, "(devel)"), "unknown")
 }
 
 // Usage is what the relays of a host consumed in the measured window.
@@ -143,6 +194,10 @@ type Host struct {
 	Check         *check.Summary `json:"check"`
 	Usage         Usage          `json:"usage"`
 	HasOnlyRelays bool           `json:"has_only_relays,omitempty"`
+	// StartedAt is in real time.
+	StartedAt time.Time `json:"started_at,omitzero"`
+	// FiredCounts has the number of faults that took effect, for each of Run.Faults.
+	FiredCounts []int64 `json:"fired_counts,omitempty"`
 	// IsResumed means that Usage starts at the host's last restart.
 	IsResumed bool `json:"is_resumed,omitempty"`
 	// LostHosts stopped answering during the run.
@@ -167,7 +222,7 @@ func WriteHost(directory string, host Host) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return fmt.Errorf("create report directory: %w", err)
 	}
-	return atomicfile.Write(filepath.Join(directory, fmt.Sprintf("host-%d.json", host.Index)), append(data, '\n'), 0o644)
+	return atomicfile.Write(filepath.Join(directory, FormatHostFileName(host.Index)), append(data, '\n'), 0o644)
 }
 
 func (h *Host) validate() error {
@@ -198,7 +253,7 @@ func visitHosts(directory string, visit func(Host) error) error {
 		if err != nil {
 			return err
 		}
-		if matches, _ := filepath.Match(hostFilePattern, entry.Name()); !matches || entry.IsDir() {
+		if matches, _ := filepath.Match(HostFilePattern, entry.Name()); !matches || entry.IsDir() {
 			return nil
 		}
 		data, err := os.ReadFile(path)

@@ -141,15 +141,36 @@ func (r *Report) describeVerdict() string {
 	if err := r.Err(); err != nil {
 		return "Failed: " + err.Error() + "."
 	}
+	verdict := "Passed: no violations."
 	if len(r.LostHosts) > 0 {
-		return fmt.Sprintf("Passed: no violations in the %.1f%% of the pairs that were judged. %d of %d hosts were lost.", 100*r.JudgedShare, len(r.LostHosts), r.HostCount)
+		verdict = fmt.Sprintf("Passed: no violations in the %.1f%% of the pairs that were judged. %d of %d hosts were lost.", 100*r.JudgedShare, len(r.LostHosts), r.HostCount)
 	}
-	return "Passed: no violations."
+	if exemptCount, secondSetCount := sumCounts(r.Exemptions), sumCounts(r.SecondSets); exemptCount+secondSetCount > 0 {
+		verdict += fmt.Sprintf(" Exempt from the checks: %d deliveries and %d second sets.", exemptCount, secondSetCount)
+	}
+	if unfired := r.describeUnfiredFaults(true); unfired != "" {
+		verdict += " These optional faults never took effect: " + unfired + "."
+	}
+	return verdict
+}
+
+func sumCounts(counts map[string]int64) (total int64) {
+	for _, count := range counts {
+		total += count
+	}
+	return total
+}
+
+func (r *Report) describeStart() string {
+	if r.StartedAt.IsZero() {
+		return "an unknown time"
+	}
+	return r.StartedAt.UTC().Format("2006-01-02 15:04:05 UTC")
 }
 
 // Print writes the report as text.
 func (r *Report) Print(w io.Writer) {
-	fmt.Fprintf(w, "Scenario %s\n\n", r.describe())
+	fmt.Fprintf(w, "Scenario %s, started at %s\n\n", r.describe(), r.describeStart())
 	for _, section := range append([]table{r.buildPromiseTable()}, r.buildMainTables()...) {
 		columns := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
 		for _, row := range slices.Insert(section.Rows, 0, section.Header) {
@@ -176,6 +197,7 @@ func (r *Report) renderHTML() ([]byte, error) {
 	err = page.Execute(&output, map[string]any{
 		"Report":   r,
 		"Plots":    buildPlots(&r.Timeline),
+		"Start":    r.describeStart(),
 		"Verdict":  r.describeVerdict(),
 		"Promises": r.listPromises(),
 		"Tables": append(r.buildMainTables(), r.buildNodeTable(),

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,9 +10,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/check"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/sim/timeline"
 )
 
@@ -23,7 +26,12 @@ const CounterFailedChanges = "failed_change_attempts"
 type Report struct {
 	Version int `json:"version"`
 	Run
-	// Passed is true if every host reported or was lost, with no error and no violation.
+	// StartedAt is the real time at which the first host started.
+	StartedAt time.Time `json:"started_at,omitzero"`
+	// UnfiredFaults has the index of each of Run.Faults that never took effect.
+	UnfiredFaults []int `json:"unfired_faults,omitempty"`
+	// Passed is true if every host reported or was lost, with no error and no violation, and
+	// every fault that is not optional took effect.
 	Passed       bool     `json:"passed"`
 	MissingHosts []int    `json:"missing_hosts"`
 	Errors       []string `json:"errors,omitempty"`
@@ -137,7 +145,7 @@ func (s Seconds) String() string {
 func Merge(directories ...string) (*Report, error) {
 	report := &Report{Version: formatVersion, MissingHosts: []int{}}
 	total, userHostCount := check.NewSummary(), 0
-	seen, isLost := map[int]bool{}, map[int]bool{}
+	seen, isLost, hasFired := map[int]bool{}, map[int]bool{}, map[int]bool{}
 	for _, directory := range directories {
 		err := visitHosts(directory, func(host Host) error {
 			if len(seen) == 0 {
@@ -155,6 +163,10 @@ func Merge(directories ...string) (*Report, error) {
 			}
 			if host.IsResumed {
 				report.ResumedHosts = append(report.ResumedHosts, host.Index)
+			}
+			report.StartedAt = clock.Earliest(report.StartedAt, host.StartedAt)
+			for index, count := range host.FiredCounts {
+				hasFired[index] = hasFired[index] || count > 0
 			}
 			total.Merge(host.Check)
 			for _, index := range host.LostHosts {
@@ -174,13 +186,19 @@ func Merge(directories ...string) (*Report, error) {
 		}
 	}
 	if len(seen) == 0 {
-		return nil, fmt.Errorf("no file named %s is in %s", hostFilePattern, strings.Join(directories, ", "))
+		return nil, fmt.Errorf("no file named %s is in %s", HostFilePattern, strings.Join(directories, ", "))
 	}
 	for index := range report.HostCount {
 		if !seen[index] && isLost[index] {
 			report.LostHosts = append(report.LostHosts, index)
 		} else if !seen[index] {
 			report.MissingHosts = append(report.MissingHosts, index)
+		}
+	}
+	for index := range report.Faults {
+		// A host that was lost or has resumed may have fired the fault.
+		if !hasFired[index] && len(report.LostHosts)+len(report.ResumedHosts) == 0 {
+			report.UnfiredFaults = append(report.UnfiredFaults, index)
 		}
 	}
 	total.Settle()
@@ -192,7 +210,7 @@ func Merge(directories ...string) (*Report, error) {
 }
 
 func (r Run) describe() string {
-	return fmt.Sprintf("%q (seed %d, host count %d, time scale %g)", r.Scenario, r.Seed, r.HostCount, r.TimeScale)
+	return fmt.Sprintf("%q (seed %d, host count %d, time scale %g, commit %s)", r.Scenario, r.Seed, r.HostCount, r.TimeScale, cmp.Or(r.Commit, "unknown"))
 }
 
 // setResults takes the summary of the hosts that reported, which have reportedShare of the users.
@@ -242,10 +260,23 @@ func (r *Report) Err() error {
 			problems = append(problems, fmt.Sprintf("violations of %s: %d", promise.Name, promise.Violations))
 		}
 	}
-	if problems == nil {
+	if unfired := r.describeUnfiredFaults(false); problems == nil && unfired != "" {
+		return errors.New("these faults never took effect: " + unfired)
+	} else if problems == nil {
 		return nil
 	}
 	return errors.New(strings.Join(problems, "; "))
+}
+
+// describeUnfiredFaults names the optional or the other UnfiredFaults as --set does, or returns "".
+func (r *Report) describeUnfiredFaults(isOptional bool) string {
+	var names []string
+	for _, index := range r.UnfiredFaults {
+		if r.Faults[index].IsOptional == isOptional {
+			names = append(names, fmt.Sprintf("faults.%d (%s)", index, r.Faults[index].Kind))
+		}
+	}
+	return strings.Join(names, ", ")
 }
 
 // Write saves report.json and report.html in directory.

@@ -176,3 +176,18 @@ func TestPageStartsWithTheBrokenPromiseAndThePlots(t *testing.T) {
 		t.Errorf("the page has %d lines, expected two series with a gap in each", count)
 	}
 }
+
+func TestFaultThatNeverFiredFailsTheReportUnlessOptional(t *testing.T) {
+	for _, isOptional := range []bool{false, true} {
+		first, second := makeHost(0, 2), makeHost(1, 2)
+		first.Run.Faults = []ConfiguredFault{{Kind: "relay_kill"}, {Kind: "relay_kill", IsOptional: isOptional}, {Kind: "client_pause"}}
+		second.Run.Faults, first.FiredCounts, second.FiredCounts = first.Run.Faults, []int64{1, 0, 0}, []int64{0, 0, 2}
+		report, err := mergeHosts(t, first, second)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if verdict := report.describeVerdict(); report.Passed != isOptional || !strings.HasSuffix(verdict, "never took effect: faults.1 (relay_kill).") {
+			t.Errorf("isOptional is %t: passed is %t, with the verdict %q", isOptional, report.Passed, verdict)
+		}
+	}
+}

@@ -96,8 +96,8 @@ type runner struct {
 }
 
 // Run executes the scenario on this machine alone and writes the report. It
-// returns an error if there is no report; the verdict on a completed run is
-// Report.Err. No process that it started outlives it.
+// returns an error if the run did not complete, and the report then has only that error;
+// the verdict on a completed run is Report.Err. No process that it started outlives it.
 func Run(ctx context.Context, settings *scenario.Scenario, options Options) (result *report.Report, err error) {
 	if options.ReportDirectory == "" {
 		if options.ReportDirectory, err = os.MkdirTemp("", "vostok-report-"); err != nil {
@@ -105,13 +105,29 @@ func Run(ctx context.Context, settings *scenario.Scenario, options Options) (res
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(options.ReportDirectory)) }()
 	}
-	if _, err := ExecuteShare(ctx, settings, options); err != nil {
+	partial, runErr := ExecuteShare(ctx, settings, options)
+	if runErr != nil {
+		failed := report.Host{Run: partial.Run, StartedAt: partial.StartedAt, Check: check.NewSummary(), Errors: []string{"the run did not complete: " + runErr.Error()}}
+		if partial.Run.HostCount == 0 || report.WriteHost(options.ReportDirectory, failed) != nil {
+			return nil, runErr
+		}
+	}
+	if result, err = report.Merge(options.ReportDirectory); err == nil {
+		err = result.Write(options.ReportDirectory)
+	}
+	if err := errors.Join(runErr, err); err != nil {
 		return nil, err
 	}
-	if result, err = report.Merge(options.ReportDirectory); err != nil {
-		return nil, err
+	return result, nil
+}
+
+// RemoveEarlierResults deletes what this host is going to replace in ReportDirectory, so that no
+// earlier verdict outlasts a run that fails.
+func (o Options) RemoveEarlierResults() error {
+	if len(o.Hosts) > 1 {
+		return report.Remove(o.ReportDirectory, report.FormatHostFileName(o.HostIndex))
 	}
-	return result, result.Write(options.ReportDirectory)
+	return report.Remove(o.ReportDirectory, report.HostFilePattern)
 }
 
 // ExecuteShare executes this host's share of the scenario, and writes its result to
@@ -126,7 +142,7 @@ func ExecuteShare(ctx context.Context, settings *scenario.Scenario, options Opti
 			return result, err
 		}
 	}
-	if err := os.MkdirAll(options.ReportDirectory, 0o755); err != nil {
+	if err := errors.Join(options.RemoveEarlierResults(), os.MkdirAll(options.ReportDirectory, 0o755)); err != nil {
 		return result, err
 	}
 	directory, err := createWorkDirectory(options.WorkDirectory, options.IsResumed)
@@ -144,7 +160,7 @@ func ExecuteShare(ctx context.Context, settings *scenario.Scenario, options Opti
 		r.result.Errors = append(r.result.Errors, "logs and history are in "+directory)
 	}
 	if err != nil {
-		return result, err
+		return r.result, err
 	}
 	return r.result, report.WriteHost(options.ReportDirectory, r.result)
 }
@@ -182,8 +198,12 @@ func newRunner(settings *scenario.Scenario, directory string, options Options) *
 	r.result.Index, r.result.HasOnlyRelays = options.HostIndex, partition.Index < 0
 	r.result.Run = report.Run{
 		Scenario: settings.Name, Seed: settings.Seed, TimeScale: settings.TimeScale, Notes: listNotes(settings),
-		HostCount: max(len(options.Hosts), 1), RelayHostCount: max(len(options.Hosts), 1) - len(userHosts),
+		HostCount: max(len(options.Hosts), 1), RelayHostCount: max(len(options.Hosts), 1) - len(userHosts), Commit: report.ReadCommit(),
 	}
+	for _, entry := range settings.Faults {
+		r.result.Run.Faults = append(r.result.Run.Faults, report.ConfiguredFault{Kind: string(entry.Kind), IsOptional: entry.IsOptional})
+	}
+	r.result.StartedAt = time.Now().UTC().Truncate(time.Second)
 	return r
 }
 
@@ -199,6 +219,7 @@ func (r *runner) execute(ctx context.Context) (err error) {
 	if err := r.simulate(ctx); err != nil {
 		return err
 	}
+	r.result.FiredCounts = r.faults.ListFiredCounts()
 	r.progress.enterPhase(PhaseCheck)
 	if err := r.checkHistory(ctx); err != nil {
 		return err

@@ -213,3 +213,46 @@ func TestPartitionCutsDevicesOff(t *testing.T) {
 		t.Errorf("the operations are %v and the phases %+v", result.Operations, result.Phases)
 	}
 }
+
+func TestInterruptedRunReplacesTheEarlierReport(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	for _, name := range []string{"report.json", "report.html", "host-0.json", "host-1.json"} {
+		if err := os.WriteFile(filepath.Join(directory, name), []byte("Passed"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, runErr := Run(ctx, loadScenario(t, "smoke"), Options{Executable: executable, ReportDirectory: directory, OnProgress: func(Progress) { cancel() }})
+	page, readErr := os.ReadFile(filepath.Join(directory, "report.html"))
+	merged, err := report.Merge(directory)
+	if err := errors.Join(readErr, err); err != nil || runErr == nil {
+		t.Fatalf("Run = %v, and reading its results = %v; expected only the first to fail", runErr, err)
+	}
+	if merged.Passed || merged.StartedAt.IsZero() || merged.Commit == "" || !strings.Contains(string(page), "the run did not complete") {
+		t.Errorf("passed is %t, the start %v and the commit %q, with the page %s", merged.Passed, merged.StartedAt, merged.Commit, page)
+	}
+}
+
+func TestFaultThatNeverFiresFailsTheRun(t *testing.T) {
+	t.Parallel()
+	settings := loadScenario(t, "smoke")
+	// No simulated user exports a device.
+	settings.Faults = []scenario.Fault{
+		{Kind: "client_crash_point", Count: 1, Targets: 1, Duration: scenario.Duration{Duration: time.Second}, Points: []string{"client.device.after-reserve"}},
+		{Kind: "client_wrong_clock", Count: 1, Targets: 1, Offset: scenario.Duration{Duration: time.Second}, IsOptional: true},
+	}
+	result, err := Run(t.Context(), settings, Options{Executable: executable})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.Passed || !slices.Contains(result.UnfiredFaults, 0) {
+		t.Errorf("passed is %t with the unfired faults %v, expected a failure for fault 0", result.Passed, result.UnfiredFaults)
+	}
+	for _, drawn := range result.Timeline.Faults {
+		if drawn.Kind == "client_wrong_clock" && !drawn.IsPermanent {
+			t.Errorf("the timeline has %+v, expected a permanent fault", drawn)
+		}
+	}
+}

@@ -118,6 +118,9 @@ type Fault struct {
 	// From, if positive, limits a relay_partition to the traffic with that relay.
 	From int `toml:"from"`
 
+	// IsOptional lets the run pass if none of the faults takes effect, for those that depend on chance.
+	IsOptional bool `toml:"optional"`
+
 	// Points are the candidates of CrashPoint, each as NAME or NAME:COUNT.
 	Points []string `toml:"points"`
 	// Probability is the share of replies that LostReplies loses.
@@ -126,6 +129,11 @@ type Fault struct {
 	Delay Duration `toml:"delay"`
 	// Offset is the error of a WrongClock, or the size of a CalendarJump.
 	Offset Duration `toml:"offset"`
+}
+
+// IsNeverUndone reports whether a device stays lost, or a clock wrong, for the rest of the run.
+func (f Fault) IsNeverUndone() bool {
+	return f.Kind.GetFailure() == LostDevice || f.Kind.GetFailure() == WrongClock && f.Duration.Duration == 0
 }
 
 // GetEnd returns an upper bound on the time when the last fault is undone.

@@ -60,7 +60,7 @@ func (t *Timeline) addChat(scheduled, stored time.Duration, periods Periods) {
 func (t *Timeline) describeFault(event history.Event, periods Periods) Fault {
 	fault := Fault{
 		Kind: event.Text, StartSeconds: t.RemoveJumps(event.Reference).Seconds(), EndSeconds: t.RemoveJumps(event.At).Seconds(),
-		Target: periods.Domains[event.Mailbox], IsPermanent: event.Flags&history.Permanent != 0,
+		Target: periods.Domains[event.Mailbox], IsPermanent: event.Flags&(history.Permanent|history.NeverUndone) != 0,
 	}
 	switch {
 	case event.Flags&history.OnClient != 0:
