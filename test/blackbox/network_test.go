@@ -207,6 +207,7 @@ type relayStatus struct {
 
 type destinationStatus struct {
 	Domain string `json:"domain"`
+	Reason string `json:"reason"`
 }
 
 // findLeader returns the node that serves domain.

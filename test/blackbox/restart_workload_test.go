@@ -114,20 +114,29 @@ func (r *run) deliverToLostAccounts() error {
 	if err := r.loseDisk(pickOne(r.random, diskReplacements), func() error { return r.createAccounts(owners) }); err != nil {
 		return err
 	}
-	if err := r.announceInChunks(domain, "lost", owners); err != nil {
+	sender, upload := r.newMover("lost", domain), buildUpload("lost", owners, 0)
+	if _, err := sender.putUpload(upload); err != nil {
 		return err
 	}
-	if err := r.newMover("lost-0", domain).waitForDeferrals(len(owners)); err != nil {
+	r.history.update(func(h *history) {
+		h.Mail = append(h.Mail, acceptedMail{Label: "lost", Recipients: owners, IsUpdate: true})
+	})
+	if err := sender.waitForDeferrals(len(owners)); err != nil {
 		return err
 	}
 	if err := r.jumpCalendar(29 * day); err != nil {
 		return err
 	}
-	if err := r.newMover("lost-0", domain).waitForDeferrals(len(owners)); err != nil {
+	if err := sender.waitForDeferrals(len(owners)); err != nil {
 		return err
 	}
 	// The login to IMAP creates each account again.
 	if err := waitUntil(func() error { return r.readFinalMailboxes(owners) }); err != nil {
+		return err
+	}
+	// Like an online device, the mover repeats the upload without recipients. The holder would otherwise retry after 6 hours.
+	upload.Groups = nil
+	if _, err := sender.putUpload(upload); err != nil {
 		return err
 	}
 	return r.waitForDelivery(owners)
