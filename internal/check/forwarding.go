@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,13 +24,17 @@ func (c *Checker) checkLateFetches(owner *user) {
 		return
 	}
 	mail, final := listReceivedMail(owner), owner.getFinalList()
+	firstReads, isChecked := map[uint64]time.Duration{}, map[uint64]bool{}
 	for _, entry := range mail {
-		isFirstRead := !slices.ContainsFunc(mail, func(other fetchedMail) bool { return other.message == entry.message && other.at < entry.at })
-		if !isFirstRead || entry.arrival == 0 || final.published == forever || slices.Contains(final.mailboxes, entry.mailbox) ||
+		firstReads[entry.message] = min(cmp.Or(firstReads[entry.message], forever), entry.at)
+	}
+	for _, entry := range mail {
+		if isChecked[entry.message] || entry.arrival == 0 || final.published == forever || slices.Contains(final.mailboxes, entry.mailbox) ||
 			c.faults.hasAnyLoss(owner.relays, interval{owner.lists[1].earliest, forever}) ||
-			entry.at <= c.computeForwardDeadline(owner, max(entry.arrival, final.published)) {
+			firstReads[entry.message] <= c.computeForwardDeadline(owner, max(entry.arrival, final.published)) {
 			continue
 		}
+		isChecked[entry.message] = true
 		c.summary.Promises.Forwarding.Checked++
 		if !slices.ContainsFunc(mail, func(other fetchedMail) bool {
 			return other.message == entry.message && slices.Contains(final.mailboxes, other.mailbox)

@@ -89,6 +89,9 @@ func Generate(seed uint64, profile Profile, crashPoints []string) Schedule {
 	}
 	g.addActivity()
 	g.addFaults()
+	if g.IntN(2) == 0 {
+		g.addLateFetch()
+	}
 	generated, err := Parse(g.text.String())
 	if err != nil {
 		panic(fmt.Sprintf("the schedule of seed %d is invalid: %v", seed, err))
@@ -265,6 +268,26 @@ func (g *generator) addAbsence() {
 	g.addStep(at, "send %s %s", g.pickDevice(sender), pick(g, sender.chats...))
 	g.addStep(at+2*time.Second+g.drawDuration(5*time.Minute), "kill %s", sender.name)
 	g.addStep(5*time.Hour, "jump %s", pick(g, "31d", "45d", "100d"))
+}
+
+// addLateFetch adds a user who moves and then stays offline, while contacts who lack the update
+// write to the old address. That mail must be forwarded.
+func (g *generator) addLateFetch() {
+	mover := &generatedUser{name: "mover", deviceCount: pick(g, 1, 1, 2), relays: []string{pick(g, g.relays...)}}
+	g.addLine("user mover %s devices=%d offline", mover.relays[0], mover.deviceCount)
+	at := g.drawTime() / 2
+	for range pick(g, 1, 1, 2) {
+		at += g.drawDuration(20 * time.Minute)
+		g.addChange(at, mover, "move", g.pickRelayExcept(mover.relays...))
+	}
+	for _, sender := range g.users[:1+g.IntN(3)] {
+		g.addLine("%s %s mover", pick(g, "knows", "contacts"), sender.name)
+		for range 1 + g.IntN(3) {
+			g.addStep(at+g.drawDuration(15*time.Minute), "send %s mover %s", g.pickDevice(sender), pick(g, "", "", "size=20000"))
+		}
+	}
+	// The checker gives a forward 30 minutes before it requires one.
+	g.addStep(at+50*time.Minute, "sync %s", g.pickDevice(mover))
 }
 
 // addActivity adds messages, sessions of offline users, late contacts, and blocks during a hold.
