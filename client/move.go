@@ -49,6 +49,10 @@ type MoveOptions = move.Options
 // ChangeResult describes a saved change of the relay list.
 type ChangeResult = move.ChangeResult
 
+// ChangeProposed is the event for a change of the relay list that the device is about to publish
+// and save. It precedes the change, so a crash cannot lose it, and the change may never take effect.
+type ChangeProposed = move.ChangeProposed
+
 // ChangeSaved is the event for a change of the relay list made on this device.
 type ChangeSaved = move.ChangeSaved
 

@@ -102,15 +102,16 @@ func (c *Checker) checkRepeats(mover, recipient *user, copies []update) {
 // countMergedAddresses returns how many addresses of one list can deliver to mailbox by the given time:
 // itself, and those that were removed while or before it was current. Each gets a slice.
 func (u *user) countMergedAddresses(mailbox uint64, at time.Duration) (maxCount int) {
-	for index, list := range u.lists {
+	lists := u.listPossibleLists()
+	for index, list := range lists {
 		count := 0
 		for _, source := range list.mailboxes {
-			isRemoved := slices.ContainsFunc(u.lists[index+1:], func(later *ownList) bool {
+			isRemoved := slices.ContainsFunc(lists[index+1:], func(later *ownList) bool {
 				// A sibling can read a list from the account record, and start its drains, before its ChangeSaved event.
 				// The history has no time for the publication of a list that no request precedes.
 				return !slices.Contains(later.mailboxes, source) && (later.requestedAt <= at || !later.isRequested)
 			})
-			if source == mailbox || isRemoved && slices.ContainsFunc(u.lists[index+1:], func(later *ownList) bool {
+			if source == mailbox || isRemoved && slices.ContainsFunc(lists[index+1:], func(later *ownList) bool {
 				return slices.Contains(later.mailboxes, mailbox) && !slices.Contains(later.mailboxes, source)
 			}) {
 				count++

@@ -169,7 +169,7 @@ func (c *Checker) addEvent(event history.Event) {
 	case history.DeviceOnline, history.DeviceOffline, history.DeviceLost, history.DeviceRestored:
 		c.getDevice(event).addPresence(event)
 	case history.ChangeRequested, history.ChangeSaved, history.ChangeQueued, history.OwnListSeen, history.RecordRelaysSeen,
-		history.ChangeOmitted, history.AccountAudited, history.StatusReported:
+		history.ChangeProposed, history.ChangeOmitted, history.AccountAudited, history.StatusReported:
 		c.getDevice(event).addAccountEvent(event)
 	case history.RecipientListed:
 		owner := c.getUser(event.User)

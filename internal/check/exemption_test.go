@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/sim/history"
 )
 
@@ -265,7 +264,7 @@ func TestCopiesAreMergedInTheNewMailboxBeforeTheSaveIsReported(t *testing.T) {
 
 // A device is killed between the publication of version 2, which adds bob@d.test, and its save.
 // A sibling's move removes that address before any event has listed it.
-func TestKnownIssueDrainOfAnUnrecordedAddressCountsAsARepeat(t *testing.T) {
+func TestDrainOfAnAddressThatWasOnlyProposedIsNoRepeat(t *testing.T) {
 	const newAddress = "bob@e.test"
 	move := changeList(15*time.Minute, bob, initialAddresses[bob], 3, newAddress)
 	move[0].Version = 1
@@ -279,13 +278,14 @@ func TestKnownIssueDrainOfAnUnrecordedAddressCountsAsARepeat(t *testing.T) {
 	common := slices.Concat(moveAlice(), events{describeList(history.ChangeRequested, time.Second, bob, 1, initialAddresses[bob])}, move, copies)
 	save := describeList(history.ChangeSaved, time.Second, bob, 2, "bob@d.test,bob@b.test")
 	requireVerdict(t, judgeEvents(slices.Concat(common, events{save})), "")
-	count := judgeEvents(common).Promises.NoRepeats.Violations
-	knownissue.ExpectFailure(t, count == 0, "no_repeats has %d violations, expected 0", count)
+	save.Kind = history.ChangeProposed
+	requireVerdict(t, judgeEvents(slices.Concat(common, events{save})), "")
+	requireVerdict(t, judgeEvents(common), "no_repeats")
 }
 
 // A kill hides the save of a move, and the device replaces a record relay before any event has the
 // new list. The replacement raises the version, but needs no update.
-func TestKnownIssueRecordRelayReplacementAfterAnUnrecordedMoveCountsAsAChange(t *testing.T) {
+func TestRecordRelayReplacementAfterAProposedMoveIsNoChange(t *testing.T) {
 	move := moveAlice()
 	request, save := move[0], move[1]
 	common := events{
@@ -298,6 +298,6 @@ func TestKnownIssueRecordRelayReplacementAfterAnUnrecordedMoveCountsAsAChange(t 
 		storeContact(history.ContactAudited, auditTime, movedVersion, movedList),
 	}
 	requireVerdict(t, judgeEvents(slices.Concat(common[:1], events{save}, common[1:])), "")
-	count := judgeEvents(common).Promises.Reach.Violations
-	knownissue.ExpectFailure(t, count == 0, "reach has %d violations, expected 0", count)
+	save.Kind = history.ChangeProposed
+	requireVerdict(t, judgeEvents(slices.Concat(common[:1], events{save}, common[1:])), "")
 }

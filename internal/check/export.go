@@ -32,7 +32,7 @@ func (e *Exporter) Add(event history.Event) {
 			e.shared = history.Encode(e.shared, event)
 		}
 	case history.DeviceOnline, history.DeviceOffline, history.DeviceLost, history.DeviceRestored,
-		history.ChangeRequested, history.ChangeSaved, history.ChangeQueued, history.ChangeOmitted,
+		history.ChangeRequested, history.ChangeProposed, history.ChangeSaved, history.ChangeQueued, history.ChangeOmitted,
 		history.OwnListSeen, history.RecordRelaysSeen, history.AccountAudited:
 		e.presence[event.User] = append(e.presence[event.User], event)
 		e.isSender[event.User] = e.isSender[event.User] || event.Kind == history.ChangeRequested

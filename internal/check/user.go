@@ -22,6 +22,8 @@ type user struct {
 	uploads  map[uint64][]listedRecipient
 	// contactEvents are the user's ContactBlocked, ContactUnblocked and ContactImported events.
 	contactEvents []history.Event
+	// proposals are the lists of the ChangeProposed events.
+	proposals []*ownList
 	// firstCopies has the updates that the original contacts got, by version.
 	firstCopies map[uint32][]firstCopy
 
@@ -149,6 +151,12 @@ func (d *device) addPresence(event history.Event) {
 }
 
 func (d *device) addAccountEvent(event history.Event) {
+	if event.Kind == history.ChangeProposed {
+		proposal := newOwnList(strings.Split(event.Text, ","))
+		proposal.signedList, proposal.isRequested, proposal.requestedAt = makeSignedList(event), true, event.At
+		d.owner.proposals = append(d.owner.proposals, proposal)
+		return
+	}
 	if event.Kind == history.AccountAudited {
 		d.audited = makeSignedList(event)
 	}
@@ -238,6 +246,7 @@ func (c *Checker) resolveUser(owner *user) {
 			last.recordRelays = next.recordRelays
 		}
 	}
+	owner.applyProposals()
 	for index, list := range owner.lists {
 		owner.relays = append(owner.relays, list.relays...)
 		if index > 0 {

@@ -106,6 +106,8 @@ const (
 	ContactUnblocked
 	// ContactImported: a call that imports a contact has succeeded. Peer.
 	ContactImported
+	// ChangeProposed: the device is about to publish and save this list, which may never take effect.
+	ChangeProposed
 
 	kindLimit
 )

@@ -14,7 +14,7 @@ var kindNames = [kindLimit]string{
 	ChatSent: "chat-sent", ChatSubmitted: "chat-submitted", ChatStored: "chat-stored",
 	AccountAudited: "account-audited", ContactAudited: "contact-audited", ChatAudited: "chat-audited",
 	FaultFired: "fault", ActionFinished: "action-finished", MailboxTampered: "mailbox-tampered",
-	ChangeOmitted: "change-omitted", ContactBlocked: "contact-blocked", ContactUnblocked: "contact-unblocked",
+	ChangeOmitted: "change-omitted", ChangeProposed: "change-proposed", ContactBlocked: "contact-blocked", ContactUnblocked: "contact-unblocked",
 	ContactImported: "contact-imported",
 }
 

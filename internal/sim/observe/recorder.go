@@ -57,6 +57,8 @@ func NewListEvent(kind history.Kind, list cert.RelayList) history.Event {
 // HandleEvent records an event of the client.
 func (r *Recorder) HandleEvent(event client.Event) {
 	switch event := event.(type) {
+	case client.ChangeProposed:
+		r.Record(NewListEvent(history.ChangeProposed, cert.RelayList{Addresses: event.Addresses, Version: event.Version}))
 	case client.ChangeSaved:
 		r.Record(NewListEvent(history.ChangeSaved, cert.RelayList{Addresses: event.Addresses, Version: event.Version}))
 	case client.MessageDownloaded:
