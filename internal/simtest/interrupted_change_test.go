@@ -1,6 +1,11 @@
 package simtest
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"example.org/vostok/client"
+)
 
 // The checker would exempt a second set here as change_published_late. The device returns
 // before the first version's deferral ends, so none is necessary.
@@ -22,5 +27,32 @@ contacts alice bob
 	summary := RunText(t, text, Options{}).Summary
 	if summary.FaultsFired["crash"] != 1 || len(summary.SecondSets) > 0 {
 		t.Errorf("the faults are %v and the second sets %v, expected one crash and none", summary.FaultsFired, summary.SecondSets)
+	}
+}
+
+func TestListIsRecordedAlthoughACrashHidesItsSave(t *testing.T) {
+	const text = `
+relay old
+relay new
+relay other
+relay spare
+user alice old
+user bob other
+contacts alice bob
+0s crash alice client.move.after-publish count=1 for=1m
+1s move alice new
+`
+	var proposedDomains []string
+	saveCount := 0
+	RunText(t, text, Options{OnEvent: func(_ string, event client.Event) {
+		switch event := event.(type) {
+		case client.ChangeProposed:
+			proposedDomains = append(proposedDomains, event.Addresses[0].Domain())
+		case client.ChangeSaved:
+			saveCount++
+		}
+	}})
+	if !slices.Equal(proposedDomains, []string{"new.test"}) || saveCount != 0 {
+		t.Errorf("the proposals are %q, and %d changes were saved, expected one proposal of new.test and no save", proposedDomains, saveCount)
 	}
 }

@@ -331,6 +331,7 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	}
 	changed.State.Merge(exclusions)
 	saved = ChangeSaved{Addresses: changed.State.ListAddresses(), Version: changed.State.Version()}
+	c.Emit(ChangeProposed{Addresses: slices.Clone(saved.Addresses), Version: saved.Version})
 	if err := p.attachRecords(ctx, changed); err != nil {
 		return saved, err
 	}
