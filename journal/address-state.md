@@ -11,11 +11,12 @@ needed the operator, and a relay that returned after the 50th failure accepted m
 | When is a drain repeated? | When the relay's lineage loses a receipt; at each login | At each login. The device already sent `GET /drain` there, and needs the answer for refusals and the closing date. A repeated `PUT` replaces that request, and the one that followed it, and takes no commit. |
 | When is `active` repeated? | At each login; daily; when the relay reports another state | The last. `SELECT` says `XREMOVED`, which costs no request. The first would add a request to every login of an account that has ever had concurrent changes. |
 | What does a relay get that never answered? | `retired`; its drain | Its drain, once it has proved itself. We built `retired` first. Mail to the returned relay was then refused, and arrived only after the sender's next sync, which failed two existing tests. A Delta Chat sender would have lost it. |
-| How does it prove itself? | Its epoch; a MAC under the order key | The MAC. Epochs are public, and the verification key of an account's orders is known only to its devices and its relay. |
+| How does it prove itself? | Its epoch; a MAC under the order key | The MAC. Epochs are public, and the verification key of an account's orders is known only to its devices and its relay. Our first version still retried the last fetch meanwhile, which gave the password, and so the key, to any server there; `TestLaterOwnerOfAFormerDomainGetsNoList` found that. |
+| When is `retired` asserted? | At each survey of lineages; weekly | Weekly, and only if the lineage lacks the receipt. A survey makes no request for a user without open deliveries, so former relays would have added one every 10 minutes, for ever. |
 | What replaces the count of 50? | Nothing; a stored backoff | The backoff, of at most a day. Without it every `sync` would wait for a dead host. |
 
 The signed form is not the only transport, because a login also creates an account that a restore has lost, and works for passwords that have no order key.
 
 **A risk that we took.** Any newer `active` now reopens a retired address. A device that has missed a move can do that, but it also fetches the address, and the merge starts a new drain.
 
-**What remains.** A relay that has lost a drain, or its end, has no copy of it until a device connects.
+**What remains.** A relay that has lost a drain, or its end, has no copy of it until a device connects. A device that was offline for the whole drain has counted no timeout, and so sends its request to whoever has the domain by then.

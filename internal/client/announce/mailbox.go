@@ -1,8 +1,6 @@
 package announce
 
 import (
-	"slices"
-
 	"example.org/vostok/internal/api"
 )
 
@@ -27,16 +25,4 @@ func (a *Account) ListMailboxes() []Mailbox {
 		}
 	}
 	return mailboxes
-}
-
-// ListWatchedDomains returns the former relays whose lineage shows whether they still have an address as retired. It
-// omits those from which the list is hidden, since a probe would show them the current relay.
-func (a *Account) ListWatchedDomains() (domains []string) {
-	for owner, drain := range a.Progress.Drains {
-		if drain.IsWatched() && !a.State.IsHiddenFrom(owner) {
-			domains = append(domains, owner.Domain())
-		}
-	}
-	slices.Sort(domains)
-	return slices.Compact(domains)
 }

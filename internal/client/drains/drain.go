@@ -112,7 +112,19 @@ func (c *Service) listDue(force bool) (a *announce.Account, due []Obligation, ne
 
 // ReconcileDrains sends the drain requests that are due, and returns when the
 // next is due, or zero. With force, failed requests are due at once.
-func (c *Service) ReconcileDrains(ctx context.Context, force bool) (next time.Time, err error) {
+func (c *Service) ReconcileDrains(ctx context.Context, force bool) (time.Time, error) {
+	nextRequest, err := c.sendDueRequests(ctx, force)
+	if err != nil {
+		return time.Time{}, err
+	}
+	nextCheck, hasChecked, err := c.checkFormerRelays(ctx)
+	if err == nil && hasChecked {
+		nextRequest, err = c.sendDueRequests(ctx, false)
+	}
+	return clock.Earliest(nextRequest, nextCheck), err
+}
+
+func (c *Service) sendDueRequests(ctx context.Context, force bool) (next time.Time, err error) {
 	if _, due, next, err := c.listDue(force); err != nil || len(due) == 0 {
 		return next, err
 	}
@@ -168,6 +180,9 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 			return nil // The address was forgotten, or has become a current one.
 		}
 		editDrain(a, obligation.Login.Address, func(drain *ledger.Drain) { drain.ApplyReply(obligation.Goal, reply, now) })
+		if isRetirement && !a.Progress.Drains[obligation.Login.Address].NeedsRetirement() {
+			tx.NotifyWatcher() // The last fetch has waited for the answer.
+		}
 		if isRetirement && reply.Err == nil && a.Progress.Drains[obligation.Login.Address].Ended { // The relay may have accepted mail until now.
 			return tx.AddClosingMailbox(obligation.Login.Address, obligation.Login.Password)
 		}

@@ -32,7 +32,7 @@ func (c *Service) PlanLastFetch(owner profile.Address) (LastFetch, error) {
 	}
 	drain, now := a.Progress.Drains[owner], c.Records.GetCorrectedTime(a)
 	attempt := LastFetch{service: c, owner: owner, mayAcceptMail: drain.NeedsRetirement()}
-	if dueAt := drain.LastFetch.ComputeDueTime(now); dueAt.After(now) {
+	if dueAt := drain.ComputeLastFetchTime(now); dueAt.After(now) {
 		attempt.PostponedUntil = records.ConvertToDeviceTime(a, dueAt)
 	}
 	return attempt, nil
@@ -41,10 +41,7 @@ func (c *Service) PlanLastFetch(owner profile.Address) (LastFetch, error) {
 // RecordLoginFailure postpones the next attempt. A refusal ends the attempts instead, unless the relay
 // has not confirmed the retirement, as during a suspension of the account.
 func (f LastFetch) RecordLoginFailure(ctx context.Context, cause error) error {
-	isRefused := errors.Is(cause, fetch.ErrLoginRefused)
-	if isRefused && f.mayAcceptMail {
-		return nil
-	} else if isRefused {
+	if errors.Is(cause, fetch.ErrLoginRefused) && !f.mayAcceptMail {
 		return f.Finish(ctx)
 	}
 	return f.service.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) error {

@@ -10,7 +10,7 @@ import (
 )
 
 // syncClosingMailbox reads the mailbox of an ended drain to its end, and then forgets it. If failed
-// connections have postponed that, it only returns the time of the next attempt.
+// logins have postponed that, it only returns the time of the next attempt.
 func (c *Client) syncClosingMailbox(ctx context.Context, mailbox store.Mailbox, open mailboxOpener) (next time.Time, _ error) {
 	attempt, err := c.Drains.PlanLastFetch(mailbox.Address)
 	if err != nil || !attempt.PostponedUntil.IsZero() {

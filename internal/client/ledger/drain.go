@@ -31,6 +31,8 @@ type Drain struct {
 	IsDue bool `json:"due,omitempty"`
 	// Receipt is in the lineage of a relay that has the drain, or has retired the address.
 	Receipt api.Position `json:"receipt,omitzero"`
+	// LineageAt is when to check Receipt next, or zero before the first check.
+	LineageAt time.Time `json:"lineage_at,omitzero"`
 	// EndsAt is zero until the relay has confirmed the drain.
 	EndsAt time.Time `json:"ends_at,omitzero"`
 	// ClosingDate is that of the relay's shutdown, or zero.
@@ -49,7 +51,7 @@ type Drain struct {
 	Unanswered time.Duration `json:"unanswered,omitempty"`
 	// Failure is set if the last request failed.
 	Failure DrainFailure `json:"failure,omitzero"`
-	// LastFetch has the failed connections of the fetch that follows the end.
+	// LastFetch has the failed logins of the fetch that follows the end.
 	LastFetch FetchFailures `json:"last_fetch,omitzero"`
 }
 
@@ -57,6 +59,8 @@ type Drain struct {
 type DrainFailure struct {
 	Reason string `json:"reason"`
 	Count  int    `json:"count,omitempty"`
+	// IsRefusal is true if the relay has refused the last order, as it does for a suspended account.
+	IsRefusal bool `json:"refusal,omitempty"`
 }
 
 // AddressState is what the relay of an address does with its mail.
@@ -93,7 +97,7 @@ func (d Drain) NeedsDevice(goal DrainGoal) bool {
 func (d Drain) ComputeDueTime(goal DrainGoal, force bool, now time.Time) time.Time {
 	switch {
 	case goal.State == AddressRetired:
-		return d.computeRetirementTime(now)
+		return d.computeRetirementTime(force, now)
 	case d.Version < goal.Request.Version || d.IsDue || now.Before(d.At) || force && d.isFailing() && (d.OrderedVersion < goal.Request.Version || now.Sub(d.At) >= time.Minute):
 		return now
 	case d.isFailing() && d.OrderedVersion >= goal.Request.Version && len(goal.Request.ForwardTo) > 0:

@@ -8,21 +8,30 @@ import (
 	"example.org/vostok/internal/clock"
 )
 
+// LineageInterval is how often a device asks for the lineage of a former relay. Only a disk that is older than
+// the whole drain loses the receipt, and each check is a request that the device would not make otherwise.
+const LineageInterval = 7 * 24 * time.Hour
+
 // LastFetchBackoff spaces the connections to the mailbox of an ended drain, whose relay may be permanently down.
 var LastFetchBackoff = clock.Backoff{Initial: time.Second, Max: 24 * time.Hour}
 
-// FetchFailures is an uninterrupted series of failed connections, the last of them at At.
+// FetchFailures is an uninterrupted series of failed logins, the last of them at At.
 type FetchFailures struct {
 	Count int       `json:"count"`
 	At    time.Time `json:"at"`
 }
 
-// ComputeDueTime returns when to connect again.
-func (f FetchFailures) ComputeDueTime(now time.Time) time.Time {
-	if f.Count == 0 || now.Before(f.At) {
+// ComputeLastFetchTime returns when to log in to the mailbox of the ended drain. After a timeout, a failed
+// login waits for an answer to the order: with the password, a later owner of the domain could forge the proof.
+func (d Drain) ComputeLastFetchTime(now time.Time) time.Time {
+	switch failures := d.LastFetch; {
+	case failures.Count > 0 && d.HasTimedOut():
+		return now.Add(LastFetchBackoff.Max)
+	case failures.Count == 0 || now.Before(failures.At):
 		return now
+	default:
+		return failures.At.Add(LastFetchBackoff.ComputeBound(failures.Count - 1))
 	}
-	return f.At.Add(LastFetchBackoff.ComputeBound(f.Count - 1))
 }
 
 // NeedsRetirement reports whether the drain has ended, and its relay may accept mail that nobody would fetch.
@@ -42,6 +51,18 @@ func (d Drain) IsWatched() bool {
 	return d.Ended && d.Receipt != api.Position{} && !d.NeedsRetirement()
 }
 
+// ComputeLineageTime returns when a watched drain needs the lineage of its relay.
+func (d Drain) ComputeLineageTime(now time.Time) time.Time {
+	dueAt := d.LineageAt
+	if dueAt.IsZero() {
+		dueAt = d.EndsAt.Add(LineageInterval)
+	}
+	if dueAt.Before(now) || dueAt.Sub(now) > LineageInterval { // The clock may have been set back.
+		return now
+	}
+	return dueAt
+}
+
 // ApplyLineage makes the retirement due if the former relay has lost the receipt. A lineage that does
 // not know the receipt's epoch may be older than it, but a needless assertion changes nothing.
 func (d *Drain) ApplyLineage(lineage api.Lineage) {
@@ -50,8 +71,9 @@ func (d *Drain) ApplyLineage(lineage api.Lineage) {
 	}
 }
 
-func (d Drain) computeRetirementTime(now time.Time) time.Time {
-	if !d.isFailing() || now.Before(d.At) {
+// computeRetirementTime ignores force unless the relay answers, so that a sync does not wait for a dead host.
+func (d Drain) computeRetirementTime(force bool, now time.Time) time.Time {
+	if !d.isFailing() || force && d.Failure.IsRefusal || now.Before(d.At) {
 		return now
 	}
 	return d.At.Add(drainBackoff.ComputeBound(d.Failure.Count - 1))
@@ -68,5 +90,5 @@ func (d *Drain) applyRetirementReply(reply DrainReply, now time.Time) {
 		d.Receipt, d.IsDue, d.Unanswered, d.Failure, d.LastFetch = reply.Status.Position, false, 0, DrainFailure{}, FetchFailures{}
 		return
 	}
-	d.Failure = DrainFailure{Reason: err.Error(), Count: d.Failure.Count + 1}
+	d.Failure = DrainFailure{Reason: err.Error(), Count: d.Failure.Count + 1, IsRefusal: api.HasCode(err, api.CodeForbidden)}
 }
