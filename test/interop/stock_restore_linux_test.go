@@ -9,10 +9,9 @@ import (
 	"time"
 
 	"example.org/vostok/client"
-	"example.org/vostok/internal/knownissue"
 )
 
-func TestKnownIssueRestoreRestartsTimersOnAStockRelay(t *testing.T) {
+func TestRestoreRestartsNoTimerOnAStockRelay(t *testing.T) {
 	t.Parallel()
 	n := startMixedNetwork(t)
 	alice, bob := newVostokUserOn(t, n.Network, stockDomain, "Alice"), newVostokUser(t, n.Network, 0, "Bob")
@@ -23,6 +22,8 @@ func TestKnownIssueRestoreRestartsTimersOnAStockRelay(t *testing.T) {
 	requireNoError(t, bob.SetTimer(t.Context(), client.Chat{Contact: aliceFingerprint}, time.Hour))
 	bob.sendText(aliceFingerprint, "expired")
 	alice.waitForMessages("the notice and the message arrive", func(messages []client.Message) bool { return len(messages) == 2 })
+	bob.sendText(aliceFingerprint, "unfetched")
+	n.WaitUntilSettled()
 	n.Clock().Jump(2 * time.Hour)
 
 	backup, err := os.ReadFile(path)
@@ -31,9 +32,11 @@ func TestKnownIssueRestoreRestartsTimersOnAStockRelay(t *testing.T) {
 	restored, err := client.Restore(t.Context(), t.TempDir(), bytes.NewReader(backup), client.RestoreOptions{Passphrase: "passphrase"}, options)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, restored.Close()) })
-	requireNoError(t, restored.Sync(t.Context()))
-	messages, err := restored.ListMessages(client.MessageQuery{})
-	requireNoError(t, err)
-	isShown := slices.ContainsFunc(messages, func(message client.Message) bool { return message.Text == "expired" })
-	knownissue.ExpectFailure(t, !isShown, "the restored device shows an expired message")
+	n.WaitUntil("the restored device has the unfetched message", func() bool {
+		requireNoError(t, restored.Sync(t.Context()))
+		return slices.Contains(vostokUser{Client: restored, t: t}.listTexts(), "unfetched")
+	})
+	if texts := (vostokUser{Client: restored, t: t}).listTexts(); slices.Contains(texts, "expired") {
+		t.Errorf("texts = %q, expected no expired message", texts)
+	}
 }

@@ -13,7 +13,6 @@ import (
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/clock"
 )
 
 // MaxGroupMembers is the greatest size of a group, the user included.
@@ -263,7 +262,6 @@ func (c *Service) MergeSiblingGroup(tx *store.Tx, received *group.Group, timers 
 	}
 	_, isKnown, err := tx.GetGroup(received.ID)
 	if timer, found := timers[received.ID]; err == nil && found && !isKnown {
-		timer.ChangedAt = clock.Earliest(timer.ChangedAt, c.Clock.Now())
 		err = tx.PutTimer(received.ID, timer)
 	}
 	if err != nil {

@@ -23,6 +23,8 @@ const (
 	contentTimerChange = "ephemeral-timer-changed"
 	// headerTimerChangedAt shows which of two members has missed a change.
 	headerTimerChangedAt = "vostok-timer-changed-at"
+	// maxTimerTimestamp leaves room for later changes. A greater value of that header counts as one of Delta Chat's dates.
+	maxTimerTimestamp = 1 << 46
 )
 
 // Chat names a one-to-one chat or a group. It needs one of its fields.
@@ -82,6 +84,13 @@ func applyTimer(tx *store.Tx, row store.Message) error {
 	if err != nil {
 		return err
 	}
+	if changedAt := row.Details.TimerChangedAt; row.Details.Stamp != 0 && changedAt > 0 && changedAt <= maxTimerTimestamp {
+		// The sender dates a change above the previous one. In a tie, the shorter timer wins, and 0 is the longest.
+		if cmp.Or(cmp.Compare(changedAt, stored.ChangedAt.UnixMilli()), cmp.Compare(stored.Seconds-1, row.Details.Timer-1)) <= 0 {
+			return nil
+		}
+		return tx.PutTimer(row.GetChat(), store.Timer{Seconds: row.Details.Timer, ChangedAt: time.UnixMilli(changedAt)})
+	}
 	if changedAt := time.UnixMilli(row.Details.TimerChangedAt); row.Details.TimerChangedAt > 0 && !isTimerChange(row) {
 		isNewer := changedAt.After(stored.ChangedAt) && !changedAt.After(row.StoredAt)
 		if !stored.ChangedAt.IsZero() && (!isNewer || stored.Seconds == row.Details.Timer) {
@@ -102,10 +111,19 @@ func applyTimer(tx *store.Tx, row store.Message) error {
 	seenAt, err := findLatestSeenDate(tx, row)
 	// A date from the future must not block later changes.
 	changedAt := clock.Earliest(slices.MaxFunc([]time.Time{row.SentAt, seenAt}, time.Time.Compare), row.StoredAt)
-	if err != nil || changedAt.Unix() < stored.ChangedAt.Unix() && !stored.ChangedAt.After(row.StoredAt) {
+	latest := changedAt
+	if latest.Nanosecond() == 0 {
+		latest = latest.Add(time.Second - time.Millisecond) // The fraction is unknown.
+	}
+	if err != nil || latest.Before(stored.ChangedAt) && !stored.ChangedAt.After(row.StoredAt) {
 		return err
 	}
-	return tx.PutTimer(row.GetChat(), store.Timer{Seconds: row.Details.Timer, ChangedAt: changedAt})
+	return tx.PutTimer(row.GetChat(), replaceTimer(stored, row.Details.Timer, clock.Earliest(changedAt, row.SortAt)))
+}
+
+// replaceTimer returns the timer that follows stored, dated at the latest of dates and above stored.
+func replaceTimer(stored store.Timer, seconds uint32, dates ...time.Time) store.Timer {
+	return store.Timer{Seconds: seconds, ChangedAt: slices.MaxFunc(append(dates, stored.ChangedAt.Add(time.Millisecond)), time.Time.Compare)}
 }
 
 // hasTimerNoticeSince reports whether the chat of row has a change to another timer that was made
@@ -167,7 +185,6 @@ func (c *Service) MergeContactTimers(tx *store.Tx, timers map[string]store.Timer
 		isContact, contactErr := tx.HasContact(profile.Fingerprint(chat))
 		stored, err := tx.GetTimer(chat)
 		if err = errors.Join(contactErr, err); err == nil && isContact && timer.ChangedAt.After(stored.ChangedAt) {
-			timer.ChangedAt = clock.Earliest(timer.ChangedAt, c.Clock.Now())
 			err = tx.PutTimer(chat, timer)
 		}
 		if err != nil {
@@ -200,7 +217,12 @@ func (c *Service) SetTimer(ctx context.Context, chat Chat, duration time.Duratio
 		row.Text = "Messages no longer disappear."
 	}
 	return c.sendInChat(ctx, func(tx *store.Tx) (store.Message, error) {
-		return row, tx.PutTimer(row.GetChat(), store.Timer{Seconds: uint32(duration / time.Second), ChangedAt: c.Clock.Now()})
+		stored, storedErr := tx.GetTimer(row.GetChat())
+		// No device has dated Delta Chat's last change after the position of its notice.
+		last, _, err := tx.GetLastShownMessage(row.GetChat())
+		timer := replaceTimer(stored, uint32(duration/time.Second), c.Clock.Now(), last.SortAt.Add(time.Millisecond))
+		row.SentAt = clock.Earliest(timer.ChangedAt, c.Clock.Now().Add(orderWindow)).Truncate(time.Millisecond)
+		return row, errors.Join(storedErr, err, tx.PutTimer(row.GetChat(), timer))
 	})
 }
 

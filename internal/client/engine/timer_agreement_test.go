@@ -85,3 +85,38 @@ func TestMessageAfterAnUnblockRevertsNoTimer(t *testing.T) {
 	d.receiveDated(bob, now, pgpmime.Message{Previous: "a"})
 	expectChatTimer(t, d.Client, target, time.Hour)
 }
+
+func TestTimerChangesOfVostokApplyInAnyOrderUnderAnyClock(t *testing.T) {
+	bob := certtest.NewUser(t, "bob@relay2.test")
+	for _, offset := range []time.Duration{-24 * time.Hour, 0, 24 * time.Hour} {
+		date := time.Now().Add(offset)
+		var notices []pgpmime.Message
+		for index, seconds := range []uint32{0, 60} {
+			notice, stamp := buildTimerNotice(seconds), strconv.FormatInt(date.UnixMilli()+int64(index), 10)
+			notice.Headers["vostok-stamp"], notice.Headers["vostok-timer-changed-at"] = stamp, stamp
+			notices = append(notices, notice)
+		}
+		for first := range notices {
+			d := newOfflineDevice(t, bob)
+			d.receiveDated(bob, date, notices[first], notices[1-first])
+			expectChatTimer(t, d.Client, chat.Chat{Contact: bob.Identity.Fingerprint()}, time.Minute)
+		}
+	}
+}
+
+func TestNoTimestampPreventsAChangeOfTheTimer(t *testing.T) {
+	for _, timestamp := range []int64{time.Now().AddDate(1, 0, 0).UnixMilli(), 1 << 46, 1<<47 - 1} {
+		t.Run(strconv.FormatInt(timestamp, 10), func(t *testing.T) {
+			group, alice, bob, carol := startGroup(t)
+			target := chat.Chat{Group: group.ID}
+			requireNoError(t, carol.Store.Update(t.Context(), func(tx *store.Tx) error {
+				return tx.PutTimer(group.ID, store.Timer{ChangedAt: time.UnixMilli(timestamp)})
+			}))
+			carol.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			syncInTurn(alice, bob)
+			requireNoError(t, alice.SetTimer(t.Context(), target, time.Hour))
+			syncInTurn(bob)
+			expectChatTimer(t, bob.Client, target, time.Hour)
+		})
+	}
+}

@@ -45,7 +45,7 @@ type Message struct {
 	ArrivedAt time.Time
 	// IsAcknowledged means that one of the user's devices had stored the message before this session.
 	IsAcknowledged bool
-	// IsUnacknowledged means that none had. Both are false if the relay reports no cursors.
+	// IsUnacknowledged means that none had. It is false if the relay reports no cursors.
 	IsUnacknowledged bool
 	// Err says why the message can never be downloaded.
 	Err error
@@ -154,6 +154,9 @@ func (s *Session) listNewMessages(ctx context.Context, afterUID, lastUID uint32)
 	s.hasFetched = true
 	if !s.isPushed && afterUID != math.MaxUint32 && (!isCounted || uidNext > afterUID+1) {
 		items := "UID INTERNALDATE RFC822.SIZE"
+		if s.usesKeyword() {
+			items += " FLAGS"
+		}
 		if lastUID == math.MaxUint32 && (!isCounted || uidNext-afterUID <= maxBatchMessages) {
 			items += fmt.Sprintf(" BODY.PEEK[]<0.%d>", maxSmallSize+1)
 		}
@@ -219,7 +222,7 @@ func (s *Session) consumeBatch(ctx context.Context, entries []fetchData, consume
 	}
 	acknowledgedUID, hasCursors := readLocked(s, &s.acknowledgedUID), readLocked(s, &s.deviceCursors) != ""
 	for index, message := range batch {
-		batch[index].IsAcknowledged = message.UID <= acknowledgedUID
+		batch[index].IsAcknowledged = message.IsAcknowledged || message.UID <= acknowledgedUID
 		batch[index].IsUnacknowledged = hasCursors && message.UID > acknowledgedUID
 		// The cursor needs a digest at every message.
 		if message.Err != nil {
@@ -230,7 +233,10 @@ func (s *Session) consumeBatch(ctx context.Context, entries []fetchData, consume
 			batch[index].prefix = start.prefix
 		}
 	}
-	return consume(batch)
+	if err := consume(batch); err != nil {
+		return err
+	}
+	return s.markStored(ctx, batch)
 }
 
 // completeBatch downloads the missing content of entries, and leaves out expunged messages.

@@ -142,6 +142,8 @@ func parseFetch(list string, literals [][]byte) (data fetchData, err error) {
 		case name == "RFC822.SIZE":
 			data.size, err = strconv.ParseInt(value, 10, 64)
 			data.hasSize = true
+		case name == "FLAGS":
+			data.IsAcknowledged = hasStoredKeyword(value)
 		case name == "INTERNALDATE":
 			// The date only refines the last-seen time, so a malformed one is no error.
 			arrivedAt, _ := time.Parse(`"_2-Jan-2006 15:04:05 -0700"`, value)

@@ -59,6 +59,8 @@ type Session struct {
 	// mutex guards what the reader writes.
 	mutex        sync.Mutex
 	capabilities []string
+	// allowsKeywords means that the mailbox stores any keyword (RFC 9051, section 7.1).
+	allowsKeywords bool
 	// uidNext is 0 if the server did not report it.
 	uidValidity, uidNext uint32
 	acknowledgedUID      uint32
@@ -147,6 +149,8 @@ func (s *Session) applyCode(name, arguments string) {
 	switch name {
 	case "CAPABILITY":
 		s.capabilities = strings.Fields(strings.ToUpper(arguments))
+	case "PERMANENTFLAGS":
+		s.allowsKeywords = strings.Contains(arguments, `\*`)
 	case "UIDVALIDITY":
 		s.uidValidity = uint32(number)
 	case "UIDNEXT":

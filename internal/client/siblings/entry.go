@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
-	"time"
 
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/ledger"
@@ -13,14 +12,13 @@ import (
 )
 
 // entry is an item with the row that it stands for. One of message, contact and group
-// is set, and the times only with message.
+// is set.
 type entry struct {
-	item             ledger.Item
-	message          int64
-	contact          profile.Fingerprint
-	group            string
-	sentAt, storedAt time.Time
-	isPostponed      bool
+	item        ledger.Item
+	message     int64
+	contact     profile.Fingerprint
+	group       string
+	isPostponed bool
 	// isKnownToSibling means that the sibling has the message, in another state.
 	isKnownToSibling bool
 	// mayDiffer marks an item that a local deletion or expiry removes, so no digest covers it.
@@ -46,7 +44,7 @@ func listEntries(tx *store.Tx) (entries []entry, err error) {
 		entries = append(entries, entry{item: ledger.NewItem("group", state.ID, state.ListMembers(), state.Name), group: state.ID})
 	}
 	err = tx.ScanMessageKeys(func(m store.Message) error {
-		entries = append(entries, entry{item: newMessageItem(m), message: m.ID, sentAt: m.SentAt, storedAt: m.StoredAt})
+		entries = append(entries, entry{item: newMessageItem(m), message: m.ID})
 		return nil
 	})
 	return entries, err
@@ -75,12 +73,12 @@ func listRevisions(tx *store.Tx) (entries []entry, err error) {
 		item := ledger.NewItem("revision", m.Contact, m.Outgoing, m.MessageID, m.Kind, m.Details.EditedAt.UnixMilli(), reactionTimes)
 		// A device that lacks an amendment also lacks its row, unless it shows that as a text.
 		isUnappliedAmendment := m.Kind == store.KindShown && m.Details.EditedAt.IsZero() && len(reactionTimes) == 0 && m.ExpiresAt.IsZero()
-		entries = append(entries, entry{item: item, message: m.ID, sentAt: m.SentAt, storedAt: m.StoredAt, isKnownToSibling: true, mayDiffer: !isUnappliedAmendment})
+		entries = append(entries, entry{item: item, message: m.ID, isKnownToSibling: true, mayDiffer: !isUnappliedAmendment})
 		return nil
 	})
 	cancelled, cancelledErr := tx.ListCancelledMessages()
 	for _, m := range cancelled {
-		entries = append(entries, entry{item: ledger.NewItem("cancelled", m.Contact, m.MessageID), message: m.ID, sentAt: m.SentAt, storedAt: m.StoredAt, mayDiffer: true})
+		entries = append(entries, entry{item: ledger.NewItem("cancelled", m.Contact, m.MessageID), message: m.ID, mayDiffer: true})
 	}
 	return entries, errors.Join(contactsErr, cancelledErr, err)
 }
@@ -94,41 +92,39 @@ func loadCatalog(tx *store.Tx) (catalog, error) {
 	return catalog{entries, revisions}, errors.Join(entriesErr, err)
 }
 
-// computeDigest leaves out the messages that were sent after cutoff.
-func computeDigest(tx *store.Tx, cutoff time.Time) (*summary, error) {
+// computeDigest leaves out the messages with an ID above lastID.
+func computeDigest(tx *store.Tx, lastID int64) (*summary, error) {
 	own, err := loadCatalog(tx)
 	hashEntries := func(entries []entry) []byte {
-		return newInventory(slices.DeleteFunc(entries, func(e entry) bool { return e.mayDiffer || e.sentAt.After(cutoff) })).ComputeDigest()
+		return newInventory(slices.DeleteFunc(entries, func(e entry) bool { return e.mayDiffer || e.message > lastID })).ComputeDigest()
 	}
 	placeholders, placeholdersErr := encodePlaceholders(tx)
-	return &summary{At: cutoff, Value: hashEntries(own.entries), Revisions: hashEntries(own.revisions), Placeholders: placeholders}, errors.Join(err, placeholdersErr)
+	return &summary{Value: hashEntries(own.entries), Revisions: hashEntries(own.revisions), Placeholders: placeholders}, errors.Join(err, placeholdersErr)
 }
 
-// listMissing returns the entries of own that the inventory encoded, which was taken at the time
-// at, lacks. lacksItems reports whether that has items beyond own.
-func listMissing(own []entry, encoded []byte, at time.Time) (missing []entry, lacksItems bool, err error) {
+// listMissing returns the entries of own that the inventory encoded lacks, except the messages with an ID above
+// lastID, which the sibling fetches by itself. lacksItems reports whether that has items beyond own.
+func listMissing(own []entry, encoded []byte, lastID int64) (missing []entry, lacksItems bool, err error) {
 	theirs, err := ledger.ParseInventory(encoded)
 	if err != nil {
 		return nil, false, err
 	}
 	lacksItems = !newInventory(own).Includes(theirs)
-	// The sibling fetches later mail by itself.
-	horizon := at.Add(clockTolerance)
 	return slices.DeleteFunc(own, func(candidate entry) bool {
-		return theirs.Contains(candidate.item) || candidate.sentAt.After(horizon) && candidate.storedAt.After(horizon)
+		return theirs.Contains(candidate.item) || candidate.message > lastID
 	}), lacksItems, nil
 }
 
 // compareInventory is listMissing for both parts of the catalog, which it consumes.
-func (c catalog) compareInventory(received summary) (missing []entry, lacksItems bool, err error) {
-	if missing, lacksItems, err = listMissing(c.entries, received.Value, received.At); err != nil {
+func (c catalog) compareInventory(received summary, lastID int64) (missing []entry, lacksItems bool, err error) {
+	if missing, lacksItems, err = listMissing(c.entries, received.Value, lastID); err != nil {
 		return missing, lacksItems, err
 	}
 	isSentWhole := make(map[entry]bool)
 	for _, whole := range missing {
 		isSentWhole[entry{message: whole.message, contact: whole.contact}] = true
 	}
-	revisions, lacksRevisions, err := listMissing(c.revisions, received.Revisions, received.At)
+	revisions, lacksRevisions, err := listMissing(c.revisions, received.Revisions, lastID)
 	revisions = slices.DeleteFunc(revisions, func(e entry) bool { return isSentWhole[entry{message: e.message, contact: e.contact}] })
 	return append(missing, revisions...), lacksItems || lacksRevisions, err
 }

@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"example.org/vostok/internal/client/chat"
@@ -37,9 +38,6 @@ const (
 	stateName = "siblings"
 
 	digestInterval = 24 * time.Hour
-	// clockTolerance is how much later than an inventory a message may be dated, and
-	// still have preceded it.
-	clockTolerance = 10 * time.Minute
 )
 
 // Service is safe for concurrent use.
@@ -63,8 +61,7 @@ type schedule struct {
 type summary struct {
 	Device profile.DeviceID `json:"device"`
 	At     time.Time        `json:"at"`
-	// Value covers, for a digest, only the messages that were sent before At.
-	Value []byte `json:"value"`
+	Value  []byte           `json:"value"`
 	// Revisions is like Value, for the entries of listRevisions.
 	Revisions []byte `json:"revisions"`
 	// Placeholders is, in a digest, the inventory of the rows with store.MessageDetails.IsPlaceholder.
@@ -76,6 +73,9 @@ type summary struct {
 // storedRequest is the body of a store.SiblingRequest.
 type storedRequest struct {
 	summary
+	// LastMessageID is the newest message that this device had when it read the summary. The sibling
+	// lacked later ones whatever their dates, and fetches them by itself.
+	LastMessageID int64 `json:"last_message_id"`
 	// Sent is set after an answer has failed midway, so that the next attempt continues it.
 	Sent round `json:"sent,omitzero"`
 }
@@ -118,7 +118,12 @@ func (s *Service) ApplyMail(tx *store.Tx, incoming *chat.IncomingMail) error {
 		return nil //nolint:nilerr // The fault is that of the mail.
 	}
 	// The answer waits until the rest of the waiting mail is stored.
-	return tx.PutSiblingRequest(store.SiblingRequest{Device: string(received.Device), Format: format, Body: attachments[0].Data})
+	lastID, lastErr := tx.GetLastMessageID()
+	body, err := json.Marshal(storedRequest{summary: received, LastMessageID: lastID})
+	if err := errors.Join(lastErr, err); err != nil {
+		return err
+	}
+	return tx.PutSiblingRequest(store.SiblingRequest{Device: string(received.Device), Format: format, Body: body})
 }
 
 // GetDueTime returns when Reconcile next has work, or zero if the device has no sibling.
@@ -189,11 +194,12 @@ func (s *Service) sendDigestIfDue(ctx context.Context) error {
 			return err
 		}
 		if err == nil && !current.computeDigestTime(facts, now).After(now) {
-			digest, err = computeDigest(tx, now)
+			digest, err = computeDigest(tx, math.MaxInt64)
 		}
 		return err
 	})
 	if err == nil && digest != nil {
+		digest.At = now
 		err = s.sendDigest(ctx, *digest)
 	}
 	if err != nil || digest == nil && !current.ComparedAt.IsZero() {
@@ -244,9 +250,9 @@ func (s *Service) answerRequests(ctx context.Context) error {
 		}
 		previousSize := body.Sent.Size
 		if request.Format == formatDigest {
-			err = s.answerDigest(ctx, body.summary, &body.Sent)
+			err = s.answerDigest(ctx, body.summary, body.LastMessageID, &body.Sent)
 		} else {
-			err = s.answerInventory(ctx, body.summary, &body.Sent)
+			err = s.answerInventory(ctx, body.summary, body.LastMessageID, &body.Sent)
 		}
 		if err == nil {
 			err = s.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteSiblingRequest(request.ID) })
@@ -267,11 +273,11 @@ func (s *Service) saveRequest(ctx context.Context, id int64, body storedRequest)
 	return s.Store.Update(ctx, func(tx *store.Tx) error { return tx.SetSiblingRequestBody(id, encoded) })
 }
 
-func (s *Service) answerDigest(ctx context.Context, received summary, sent *round) error {
+func (s *Service) answerDigest(ctx context.Context, received summary, lastID int64, sent *round) error {
 	if err := s.answerPlaceholders(ctx, received, sent); err != nil {
 		return err
 	}
-	own, err := profile.Read(s.Profile, func(tx *store.Tx) (*summary, error) { return computeDigest(tx, received.At) })
+	own, err := profile.Read(s.Profile, func(tx *store.Tx) (*summary, error) { return computeDigest(tx, lastID) })
 	if err != nil {
 		return err
 	}
@@ -297,12 +303,12 @@ func (s *Service) answerDigest(ctx context.Context, received summary, sent *roun
 	})
 }
 
-func (s *Service) answerInventory(ctx context.Context, received summary, sent *round) error {
+func (s *Service) answerInventory(ctx context.Context, received summary, lastID int64, sent *round) error {
 	own, err := profile.Read(s.Profile, loadCatalog)
 	if err != nil {
 		return err
 	}
-	missing, lacksItems, err := own.compareInventory(received)
+	missing, lacksItems, err := own.compareInventory(received, lastID)
 	if err != nil {
 		s.Logger.Warn("inventory of another device discarded", "error", err)
 		return nil

@@ -85,15 +85,13 @@ func (tx *Tx) DeleteObsoleteDiscard(message Message) error {
 	return err
 }
 
-// ScanMessageKeys calls visit with the ID, the deduplication key and the times of every
+// ScanMessageKeys calls visit with the ID and the deduplication key of every
 // message that siblings may have, hidden and deleted ones included, in order of ID.
 func (tx *Tx) ScanMessageKeys(visit func(Message) error) error {
 	return scanRows(tx, func(row rowScanner) (message Message, err error) {
-		var sentAt, storedAt int64
-		err = row.Scan(&message.ID, &message.Contact, &message.Outgoing, &message.MessageID, &sentAt, &storedAt)
-		message.SentAt, message.StoredAt = decodeTime(sentAt), decodeTime(storedAt)
+		err = row.Scan(&message.ID, &message.Contact, &message.Outgoing, &message.MessageID)
 		return message, err
-	}, visit, "SELECT id, contact, outgoing, message_id, sent_at, stored_at FROM messages WHERE (NOT outgoing OR from_address != '') AND NOT ("+isObsoleteDiscard+") ORDER BY id")
+	}, visit, "SELECT id, contact, outgoing, message_id FROM messages WHERE (NOT outgoing OR from_address != '') AND NOT ("+isObsoleteDiscard+") ORDER BY id")
 }
 
 // ScanRevisedMessages calls visit for each message of ScanMessageKeys that is an amendment, has one

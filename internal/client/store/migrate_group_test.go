@@ -1,0 +1,27 @@
+package store
+
+import (
+	"errors"
+	"testing"
+)
+
+func TestGroupMigrationKeepsPinsAndDepartures(t *testing.T) {
+	const state = `{"id":"g","members":[{"fingerprint":"A","changed_at":5,"pinned_certificate":"AQI="},{"fingerprint":"B","changed_at":6,"removed":true,"origin":{"sender":"B"}},` +
+		`{"fingerprint":"C","changed_at":7,"removed":true,"origin":{"sender":"A"},"pinned_certificate":"AwQ="}]}`
+	mustUpdate(t, createStore(t, t.TempDir()), func(tx *Tx) error {
+		_, err := tx.execute("INSERT INTO groups (id, state) VALUES ('g', ?)", []byte(state))
+		if err := errors.Join(err, tx.PutState(PublicCertificateStatePrefix+"C", State{Format: 1, Value: []byte(`"BQY="`)}), migrateGroups(tx)); err != nil {
+			return err
+		}
+		for fingerprint, expected := range map[string]string{"A": `"AQI="`, "B": "", "C": `"BQY="`} {
+			if actual, _, err := tx.GetState(PublicCertificateStatePrefix + fingerprint); err != nil || string(actual.Value) != expected {
+				t.Errorf("the certificate of %s is %s, expected %s; error %v", fingerprint, actual.Value, expected, err)
+			}
+		}
+		migrated, _, err := tx.GetGroup("g")
+		if err == nil && (len(migrated.Members) != 3 || !migrated.Members[1].HasLeft || migrated.Members[2].HasLeft || migrated.Members[2].ChangedAt != 7) {
+			t.Errorf("group = %+v, expected that only B has left", migrated)
+		}
+		return err
+	})
+}
