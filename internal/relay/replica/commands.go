@@ -131,10 +131,6 @@ func (n *Node) checkRemainingLogs(status Status, excluded uint64) error {
 		return fmt.Errorf("node %d has %s, so only node %d may have some confirmed writes; start node %[3]d or, if it is lost, stop the other two "+
 			"and run `vostok relay node detach` on the one with the higher applied entry in `vostok relay node list`", node.Node, cause, excluded)
 	}
-	if remaining := getThirdNode(n.id, excluded); n.peers[remaining].isLegacy.Load() {
-		return fmt.Errorf("node %d runs an earlier release, which does not report a damaged log, so only node %d may have some confirmed writes; "+
-			"start node %[2]d or, if it is lost, upgrade node %[1]d and repeat this command", remaining, excluded)
-	}
 	return nil
 }
 

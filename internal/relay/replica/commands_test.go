@@ -186,25 +186,6 @@ func TestLeaderOfAGrowthReplacesANodeBesideAnEmptyOne(t *testing.T) {
 	requireNoError(t, err)
 }
 
-func TestCommandsKeepTheThirdNodeWhileAnotherRunsAnEarlierRelease(t *testing.T) {
-	c := startCluster(t, nil)
-	missing, earlier, upgraded := c.stopWithLaggingFollower()
-	c.start(earlier)
-	c.start(upgraded)
-	c.waitForRole(upgraded, earlier, RoleRecovering)
-	c.waitForRole(earlier, upgraded, RoleRecovering)
-	node := c.getNode(upgraded)
-	node.peers[earlier].isLegacy.Store(true)
-	_, err := node.ContinueWithout(t.Context())
-	requireErrorText(t, err, "an earlier release")
-	_, err = node.Replace(t.Context(), missing, "127.0.0.1:1")
-	requireErrorText(t, err, "an earlier release")
-	node.peers[earlier].isLegacy.Store(false)
-	_, err = node.ContinueWithout(t.Context())
-	requireNoError(t, err)
-	c.requireValue("key", "value")
-}
-
 // startWithOnlyIntactCopyMissing leaves two recovering nodes: one has damaged blobs that it has not read, and the other lacks them.
 func (c *cluster) startWithOnlyIntactCopyMissing() (missing, damaged, lagging uint64) {
 	missing, damaged, lagging = c.waitUntilRedundant()

@@ -11,9 +11,8 @@ import (
 // one, so that a heartbeat never waits behind data in a queue or a socket buffer.
 // That connection belongs to the stream, and ends with it.
 
-// streamVersion is in the greetings of this release, and rises with the store's format.
-// Nodes below controlStreamVersion have neither a control connection nor segments.
-const streamVersion, controlStreamVersion = 3, 2
+// streamVersion rises with the store's format. Nodes of different versions refuse each other.
+const streamVersion = 4
 
 // inboundStream is a stream whose greeting this node has answered.
 type inboundStream struct {
@@ -40,7 +39,7 @@ func (n *Node) runControl(ctx context.Context, remote *peer, token string) error
 	if err := control.sendJSON(controlGreeting{n.id, token}); err != nil {
 		return err
 	}
-	return sendMessages(ctx, control, nil, remote.controlQueue)
+	return sendMessages(ctx, control, remote.controlQueue)
 }
 
 func (n *Node) serveControl(connection net.Conn) error {

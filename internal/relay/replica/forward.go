@@ -18,26 +18,19 @@ import (
 	"example.org/vostok/internal/relay/tunnel"
 )
 
-// A forwarded connection carries the user's own TLS session, so it adds no
-// encryption. The leader sends a nonce, and the forwarding node answers with a
-// forwardHeader and its HMAC, which vouches for the user's address.
+// A tunnel carries the users' own TLS sessions, so it adds no encryption. The leader sends
+// a nonce, the forwarding node answers with its HMAC, and the leader accepts with one byte.
+// Each stream then starts with a header that has the service and the user's address.
 const (
 	nonceLength = 16
 	// forwardHeaderLength covers the service, an IPv6 address and a port.
 	forwardHeaderLength = 1 + 16 + 2
-	// forwardBufferBytes is held, twice, by each forwarded connection.
-	forwardBufferBytes = 8 << 10
 	// leaderWaitTimeouts is how many election timeouts a connection waits for a leader.
 	leaderWaitTimeouts = 3
 	// A ClientHello follows the connection at once. Until it does, the leader's limits do not apply.
 	clientHelloTimeout = 250 * time.Millisecond
 	clientHelloBytes   = 2 << 10
 )
-
-// tunnelHeader asks for a tunnel, whose streams have the headers of their users.
-// The leader accepts it with one byte. One of the previous release refuses it, and
-// gets a connection for each user.
-var tunnelHeader = append([]byte{0xff}, make([]byte, forwardHeaderLength-1)...)
 
 // Router passes users' connections to the leader. It is safe for concurrent use.
 type Router struct {
@@ -87,12 +80,7 @@ func (r *Router) Route(service network.Service, connection net.Conn) {
 					return
 				}
 			}
-			if shared := r.getTunnel(state); shared != nil {
-				if shared.Forward(header, connection) {
-					return
-				}
-			} else if upstream, err := n.dialLeader(state, header); err == nil {
-				joinConnections(state.leaderContext, connection, upstream)
+			if shared := r.getTunnel(state); shared != nil && shared.Forward(header, connection) {
 				return
 			}
 			sleep(state.leaderContext, n.options.TickInterval)
@@ -144,7 +132,7 @@ func (r *Router) getTunnel(state *publishedState) *tunnel.Tunnel {
 }
 
 func (n *Node) openTunnel(state *publishedState) *tunnel.Tunnel {
-	upstream, err := n.dialLeader(state, tunnelHeader)
+	upstream, err := n.dialLeader(state)
 	if err != nil {
 		return nil
 	}
@@ -182,7 +170,7 @@ func (n *Node) serveUser(header []byte, connection net.Conn) error {
 	return err
 }
 
-func (n *Node) dialLeader(state *publishedState, header []byte) (net.Conn, error) {
+func (n *Node) dialLeader(state *publishedState) (net.Conn, error) {
 	upstream, err := n.dialPeer(state.leaderContext, state.Leader, kindForward)
 	if err != nil {
 		return nil, err
@@ -191,7 +179,7 @@ func (n *Node) dialLeader(state *publishedState, header []byte) (net.Conn, error
 	defer stop()
 	nonce := make([]byte, nonceLength)
 	if _, err = io.ReadFull(&timeoutConn{Conn: upstream, readTimeout: peerTimeout}, nonce); err == nil {
-		_, err = upstream.Write(slices.Concat(header, n.signForwardHeader(nonce, header)))
+		_, err = upstream.Write(n.signNonce(nonce))
 	}
 	if err = errors.Join(err, upstream.SetDeadline(time.Time{})); err != nil {
 		upstream.Close()
@@ -211,27 +199,22 @@ func (n *Node) serveForwarded(connection net.Conn) error {
 	if _, err := connection.Write(nonce); err != nil {
 		return err
 	}
-	signed := make([]byte, forwardHeaderLength+sha256.Size)
-	if _, err := io.ReadFull(&timeoutConn{Conn: connection, readTimeout: peerTimeout}, signed); err != nil {
+	signature := make([]byte, sha256.Size)
+	if _, err := io.ReadFull(&timeoutConn{Conn: connection, readTimeout: peerTimeout}, signature); err != nil {
 		return err
 	}
-	header := signed[:forwardHeaderLength]
-	if !hmac.Equal(signed[forwardHeaderLength:], n.signForwardHeader(nonce, header)) {
+	if !hmac.Equal(signature, n.signNonce(nonce)) {
 		return errors.New("a forwarded connection is not authenticated by the cluster's secret")
 	}
 	if err := connection.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	if slices.Equal(header, tunnelHeader) {
-		return n.serveTunnel(state.leaderContext, connection)
-	}
-	return n.serveUser(header, connection)
+	return n.serveTunnel(state.leaderContext, connection)
 }
 
-func (n *Node) signForwardHeader(nonce, header []byte) []byte {
+func (n *Node) signNonce(nonce []byte) []byte {
 	mac := hmac.New(sha256.New, deriveKey(n.GetMembership().Secret, "forward"))
 	mac.Write(nonce)
-	mac.Write(header)
 	return mac.Sum(nil)
 }
 
@@ -263,25 +246,3 @@ type forwardedConn struct {
 }
 
 func (c forwardedConn) RemoteAddr() net.Addr { return c.user }
-
-// joinConnections copies in both directions until the leader closes its side or
-// ctx ends, and then closes both connections.
-func joinConnections(ctx context.Context, user, upstream net.Conn) {
-	defer closeWhenDone(ctx, user)()
-	defer closeWhenDone(ctx, upstream)()
-	go func() {
-		// A user who has only finished sending still gets the leader's replies.
-		halfCloser, canHalfClose := upstream.(interface{ CloseWrite() error })
-		if copyBytes(upstream, user) != nil || !canHalfClose || halfCloser.CloseWrite() != nil {
-			upstream.Close()
-		}
-	}()
-	_ = copyBytes(user, upstream) // Either end closing is the normal result.
-}
-
-// copyBytes hides ReadFrom and WriteTo, which would hold a pipe for splice(2)
-// for as long as the connection idles.
-func copyBytes(destination io.Writer, source io.Reader) error {
-	_, err := io.CopyBuffer(struct{ io.Writer }{destination}, struct{ io.Reader }{source}, make([]byte, forwardBufferBytes))
-	return err
-}

@@ -16,25 +16,17 @@ const (
 	UnfitDamaged Unfitness = "its store is damaged"
 	UnfitFull    Unfitness = "its disk is nearly full"
 	UnfitSlow    Unfitness = "it was much slower than the other nodes"
-	// UnfitUpgrading keeps the store in the format that a peer can read.
-	UnfitUpgrading Unfitness = "another node runs the previous release"
 )
 
-const (
-	// abstentionTicks is the time without a leader after which an unfit node
-	// campaigns, since it may be the only one that can win.
-	abstentionTicks = 4 * electionTicks
-	// legacyPeerTicks is longer than a peer takes to reconnect.
-	legacyPeerTicks = 5
-)
+// abstentionTicks is the time without a leader after which an unfit node
+// campaigns, since it may be the only one that can win.
+const abstentionTicks = 4 * electionTicks
 
 // fitness is the Raft loop's view of whether its node should lead.
 type fitness struct {
 	unfit     Unfitness
 	isFull    bool
 	slowUntil time.Time
-	// legacyTicksLeft is positive while a peer runs the previous release.
-	legacyTicksLeft int
 }
 
 // updateFitness runs at each tick.
@@ -42,12 +34,9 @@ func (l *loop) updateFitness() {
 	if l.node.tickCount.Load()%electionTicks == 1 {
 		l.isFull = l.log.disk.CheckSpace() != nil
 	}
-	l.legacyTicksLeft, l.damage = max(l.legacyTicksLeft-1, 0), l.log.disk.GetDamage()
+	l.damage = l.log.disk.GetDamage()
 	var voterCount, fullCount int
 	for _, remote := range l.node.peers {
-		if remote.isLegacy.Load() {
-			l.legacyTicksLeft = legacyPeerTicks
-		}
 		if report := remote.report.Load(); report.hasVote() {
 			if voterCount++; report.Unfit == UnfitFull {
 				fullCount++
@@ -62,16 +51,9 @@ func (l *loop) updateFitness() {
 		l.unfit = UnfitFull
 	case l.node.IsSlow() || time.Now().Before(l.slowUntil):
 		l.unfit = UnfitSlow
-	case l.awaitsUpgrade():
-		l.unfit = UnfitUpgrading
 	default:
 		l.unfit = ""
 	}
-}
-
-// awaitsUpgrade reports whether serving would make the store unreadable for a peer.
-func (l *loop) awaitsUpgrade() bool {
-	return l.legacyTicksLeft > 0 && !l.isGrowing() && l.log.disk.HasPreviousFormat()
 }
 
 // abstains reports whether the node must not campaign.
@@ -120,10 +102,6 @@ func (l *loop) transferLeadership() error {
 
 // tickLeadership hands over if the node is unfit, and checks its speed.
 func (l *loop) tickLeadership() {
-	current := l.leadership
-	if current.isServing && current.database == nil && !l.awaitsUpgrade() {
-		l.startServices()
-	}
 	if l.isGrowing() {
 		return
 	}

@@ -420,9 +420,8 @@ func (l *loop) applyEntry(entry *raftpb.Entry) error {
 	}
 	switch {
 	case isOwn && !current.isServing:
-		if current.isServing = true; !l.awaitsUpgrade() {
-			l.startServices()
-		}
+		current.isServing = true
+		l.startServices()
 	case isWrite:
 		crashpoint.Reach("replica.after-commit")
 		close(current.pendingWrites[0].applied)

@@ -29,7 +29,7 @@ type greeting struct {
 	Members Members `json:"members"`
 	// Log is set in the answer, unless the greeting is refused.
 	Log *peerLog `json:"log,omitempty"`
-	// Version is streamVersion, or less from an earlier release.
+	// Version is the sender's streamVersion.
 	Version int `json:"version,omitempty"`
 	// ClusterID names the growth that the sender's store is from, if it has one.
 	ClusterID string `json:"cluster_id,omitempty"`
@@ -45,9 +45,6 @@ type peer struct {
 	// lastAppend is the latest in sendQueue or in an appendBatch. It belongs to the Raft loop.
 	lastAppend   appendRange
 	latestStream atomic.Pointer[inboundStream]
-	// isLegacy is set while the outbound stream leads to an earlier release.
-	// lacksSegments is set if that release has store format 2.
-	isLegacy, lacksSegments atomic.Bool
 	// report has RoleUnreachable while there is no outbound stream.
 	report            atomic.Pointer[Report]
 	inbound, outbound connectionSlot
@@ -148,7 +145,6 @@ func (n *Node) runStream(remote *peer) error {
 	group, ctx := errgroup.WithContext(n.ctx)
 	defer closeWhenDone(ctx, connection)()
 	stream := newChannel(connection, tls.Client, n.tlsConfig)
-	defer remote.isLegacy.Store(false)
 	answer, err := n.greetPeer(stream, connection, remote)
 	if err != nil {
 		return err
@@ -158,11 +154,7 @@ func (n *Node) runStream(remote *peer) error {
 			<-queue // The message may be for an earlier process of remote.
 		}
 	}
-	controlQueue := remote.controlQueue
-	if answer.Version >= controlStreamVersion {
-		controlQueue = nil
-		group.Go(func() error { return n.runControl(ctx, remote, answer.Token) })
-	}
+	group.Go(func() error { return n.runControl(ctx, remote, answer.Token) })
 	group.Go(func() error {
 		for {
 			var report Report
@@ -172,24 +164,21 @@ func (n *Node) runStream(remote *peer) error {
 			remote.report.Store(&report)
 		}
 	})
-	group.Go(func() error {
-		return sendMessages(ctx, stream, remote.sendQueue, controlQueue)
-	})
+	group.Go(func() error { return sendMessages(ctx, stream, remote.sendQueue) })
 	return group.Wait()
 }
 
-// sendMessages writes two queues, of which either may be nil, to stream.
-func sendMessages(ctx context.Context, stream *channel, appends, others <-chan *raftpb.Message) (err error) {
+// sendMessages writes queue to stream.
+func sendMessages(ctx context.Context, stream *channel, queue <-chan *raftpb.Message) (err error) {
 	for err == nil {
 		var message *raftpb.Message
 		select {
-		case message = <-appends:
-		case message = <-others:
+		case message = <-queue:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		messageCount.Add(1)
-		if err = stream.writeMessage(message); err == nil && len(appends)+len(others) == 0 {
+		if err = stream.writeMessage(message); err == nil && len(queue) == 0 {
 			err = stream.writer.Flush()
 		}
 	}
@@ -212,8 +201,6 @@ func (n *Node) greetPeer(stream *channel, connection net.Conn, remote *peer) (an
 	case answer.Log == nil:
 		return answer, errors.New("the node refused the greeting; its log has the reason")
 	}
-	remote.isLegacy.Store(answer.Version < streamVersion)
-	remote.lacksSegments.Store(answer.Version < controlStreamVersion)
 	// No message is sent before the answer has been judged.
 	return answer, n.call(func(l *loop) error {
 		if !remote.outbound.holds(connection) {
@@ -225,10 +212,14 @@ func (n *Node) greetPeer(stream *channel, connection net.Conn, remote *peer) (an
 }
 
 // acceptGreeting takes over the sender's news of replacements, and refuses a
-// sender that has been replaced.
+// sender that has been replaced or runs another release.
 func (n *Node) acceptGreeting(received greeting) error {
 	if n.peers[received.Node] == nil {
 		return fmt.Errorf("the other machine claims to be node %d", received.Node)
+	}
+	if received.Version != streamVersion {
+		return fmt.Errorf("node %d runs another release (protocol version %d, expected %d); stop all three nodes, install the newer release on each, and start them",
+			received.Node, received.Version, streamVersion)
 	}
 	if reason := n.GetMembership().Retirement; reason != "" {
 		return errors.New(reason)

@@ -77,7 +77,7 @@ func (f voteFloor) allows(message *raftpb.Message) bool {
 // votes. It may have elected itself since, so neither its terms nor its entries are the
 // cluster's, and Raft cannot reconcile them.
 func (l *loop) replaceOutdatedStore(peerID uint64) error {
-	if *l.node.clusterID.Load() == legacyClusterID || l.node.peers[peerID].isLegacy.Load() {
+	if *l.node.clusterID.Load() == legacyClusterID {
 		return fmt.Errorf("either this disk is from before the other nodes got their votes, or the store of node %d is from an earlier growth; empty the outdated store and start again", peerID)
 	}
 	l.node.logger.Error("this disk is from before the other nodes got their votes; copying their store, which lacks whatever this node has accepted alone")

@@ -50,8 +50,8 @@ func (n *Node) buildTLSConfig() *tls.Config {
 	}
 }
 
-// createCertificate is deterministic, because nodes of the previous release
-// accept only the bytes that they create themselves.
+// createCertificate is deterministic, because a node of an earlier release accepts only the bytes
+// that it creates itself, and must get as far as the greeting, which names the upgrade step.
 func (n *Node) createCertificate() (*tls.Certificate, error) {
 	key := deriveTLSKey(n.GetMembership().Secret)
 	template := &x509.Certificate{

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"archive/tar"
-	"cmp"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -69,9 +68,6 @@ func (n *Node) sendSnapshot(disk *store.Disk, id uint64, message *raftpb.Message
 	defer func() {
 		err = errors.Join(err, files.RemoveAll(directory), segment.SyncDirectory(files, files.PathDir(directory)))
 	}()
-	if remote := n.peers[id]; remote.lacksSegments.Load() || remote.isLegacy.Load() && !disk.HasPreviousFormat() {
-		return errors.New("the node runs the previous release, which cannot read this store; upgrade it")
-	}
 	if report := n.peers[id].report.Load(); report.Role == RoleUnreachable || report.Role == RoleRecovering {
 		return fmt.Errorf("the node has the role %q", report.Role)
 	}
@@ -186,10 +182,8 @@ func (l *loop) installSnapshot() error {
 // does not fit beside them, and would fit without.
 func (n *Node) makeRoom(message *raftpb.Message) error {
 	files, damaged := n.options.Store.FS, n.buildWorkPath(damagedDirectoryName)
-	// The previous release sends no size.
 	size, _ := binary.Uvarint(message.GetSnapshot().GetData())
 	storeBytes := n.GetDisk().GetStats().DiskBytes
-	size = cmp.Or(size, storeBytes)
 	usage, err := files.GetDiskUsage(n.options.StoreDirectory)
 	if err != nil || usage.AvailBytes >= size+snapshotReserveBytes {
 		return nil //nolint:nilerr // A file system that cannot report its usage counts as having room.

@@ -374,7 +374,7 @@ func (d *Disk) removeFiles(ids []segment.FileID) error {
 }
 
 // moveLegacyBlobs moves the blobs of store format 2 from Pebble to archives, once
-// no node of the previous release can read or change them.
+// the release that wrote them can no longer open the store.
 func (d *Disk) moveLegacyBlobs() error {
 	if !d.hasLegacyBlobs.Load() || d.HasPreviousFormat() {
 		return nil

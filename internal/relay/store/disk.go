@@ -157,7 +157,6 @@ func (d *Disk) openRows() (err error) {
 	if err != nil {
 		return err
 	}
-	// A node also gets such blobs from a leader that runs the previous release.
 	hasLegacyBlobs, table := version == oldestFormatVersion, NewKey(tableBlobs)
 	err = d.getRows().Scan(table, table.End(), func(_, _ []byte) (bool, error) {
 		hasLegacyBlobs = true
