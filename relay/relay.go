@@ -161,9 +161,16 @@ func Grow(ctx context.Context, directory string, addresses [NodeCount]string) ([
 }
 
 // ReplaceNode is Server.ReplaceNode for the node that runs in directory.
-func ReplaceNode(ctx context.Context, directory string, id uint64, address string) (JoinFile, error) {
-	return server.ReplaceNode(ctx, directory, id, address)
+func ReplaceNode(ctx context.Context, directory string, id uint64, address string, options ...NodeOption) (JoinFile, error) {
+	return server.ReplaceNode(ctx, directory, id, address, options...)
 }
+
+// NodeOption modifies ReplaceNode and Detach.
+type NodeOption = server.NodeOption
+
+// AcceptLoss lets ReplaceNode or Detach proceed although the remaining nodes may lack confirmed
+// writes, or have them only damaged.
+const AcceptLoss = server.AcceptLoss
 
 // Join creates the directory of the node that file describes. The node gets the
 // relay's configuration, with its keys in directory; configure, if set, edits it.
@@ -173,9 +180,9 @@ func Join(directory string, file JoinFile, configure func(*Config)) (Config, err
 
 // Detach turns the stopped node in directory into a one-node relay. It is the
 // way back when the other nodes are lost. They must never start again, and
-// whatever only they had is gone.
-func Detach(directory string) error {
-	return server.Detach(directory)
+// whatever only they had is gone. It refuses a damaged store without AcceptLoss.
+func Detach(directory string, options ...NodeOption) error {
+	return server.Detach(directory, options...)
 }
 
 // NewConfig returns the default configuration for a domain.

@@ -39,10 +39,13 @@ the nodes reach that node. A running relay keeps serving meanwhile.`,
 }
 
 func (c *relayCommands) newNodeReplaceCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:     "replace NODE ADDRESS",
-		Short:   "Give a node's number to a new machine, and write its join file",
-		Long:    "Run this on another node, while the third is running. The old machine is refused from then on.",
+	var loss lossFlag
+	return loss.addTo(&cobra.Command{
+		Use:   "replace NODE ADDRESS",
+		Short: "Give a node's number to a new machine, and write its join file",
+		Long: `Run this on another node, while the third is running. It first reads the whole
+store, and refuses if only the old machine may have some confirmed write intact.
+The old machine is refused from then on.`,
 		Example: "  vostok relay node replace 2 d.example.org:7400",
 		Args:    requireArguments("NODE", "ADDRESS"),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -50,13 +53,28 @@ func (c *relayCommands) newNodeReplaceCommand() *cobra.Command {
 			if err != nil {
 				return addUsageHint(command, fmt.Errorf("NODE is %q, expected 1 to %d", arguments[0], server.NodeCount))
 			}
-			file, err := server.ReplaceNode(command.Context(), c.directory, id, arguments[1])
+			file, err := server.ReplaceNode(command.Context(), c.directory, id, arguments[1], loss.listOptions()...)
 			if err != nil {
 				return c.addStartHint(err)
 			}
 			return c.writeJoinFiles(file)
 		},
+	})
+}
+
+// lossFlag is --accept-loss.
+type lossFlag struct{ isSet bool }
+
+func (f *lossFlag) addTo(command *cobra.Command) *cobra.Command {
+	command.Flags().BoolVar(&f.isSet, "accept-loss", false, "proceed although the remaining nodes may lack confirmed writes, or have them only damaged")
+	return command
+}
+
+func (f *lossFlag) listOptions() []server.NodeOption {
+	if f.isSet {
+		return []server.NodeOption{server.AcceptLoss}
 	}
+	return nil
 }
 
 func (c *relayCommands) writeJoinFiles(files ...server.JoinFile) error {

@@ -74,6 +74,7 @@ func (c *relayCommands) shrinkRelay(command *cobra.Command, options server.Shrin
 
 func (c *relayCommands) newNodeContinueCommand() *cobra.Command {
 	var acceptsRisk bool
+	var loss lossFlag
 	command := &cobra.Command{
 		Use:   "continue --disks-are-current",
 		Short: "Serve with the two running nodes, although the third has not started",
@@ -86,7 +87,7 @@ Node 1 of a relay that has not finished growing can also continue alone.`,
 			if !acceptsRisk {
 				return addUsageHint(command, errors.New("missing flag --disks-are-current"))
 			}
-			missing, err := server.ContinueWithTwoNodes(command.Context(), c.directory)
+			missing, err := server.ContinueWithTwoNodes(command.Context(), c.directory, loss.listOptions()...)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -100,17 +101,18 @@ Node 1 of a relay that has not finished growing can also continue alone.`,
 		},
 	}
 	command.Flags().BoolVar(&acceptsRisk, "disks-are-current", false, "confirm that neither running node was restored from an older image")
-	return command
+	return loss.addTo(command)
 }
 
 func (c *relayCommands) newNodeDetachCommand() *cobra.Command {
 	var othersAreGone bool
+	var loss lossFlag
 	command := &cobra.Command{
 		Use:   "detach --others-are-gone",
 		Short: "Turn this stopped node into a one-node relay",
 		Long: `Turn this stopped node into a one-node relay, when the others are lost. They must
 never start again, and whatever only they had is gone. If two nodes are left,
-replace the third instead.`,
+replace the third instead. It first reads the whole store, and refuses a damaged one.`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !othersAreGone {
@@ -120,12 +122,12 @@ replace the third instead.`,
 			if err != nil {
 				return err
 			}
-			if err := server.DetachWithOptions(command.Context(), c.directory, options); err != nil {
+			if err := server.DetachWithOptions(command.Context(), c.directory, options, loss.listOptions()...); err != nil {
 				return err
 			}
 			return c.app.printResult(map[string]int{"nodes": 1}, func(w io.Writer) { fmt.Fprintln(w, "The relay has one node now.") })
 		},
 	}
 	command.Flags().BoolVar(&othersAreGone, "others-are-gone", false, "confirm that the other two nodes will never start again")
-	return command
+	return loss.addTo(command)
 }

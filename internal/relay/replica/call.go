@@ -50,7 +50,9 @@ func (n *Node) Call(ctx context.Context, id uint64, name string, request, reply 
 	stream := newChannel(connection, tls.Client, n.tlsConfig)
 	answer := callMessage{Body: reply}
 	if err = stream.sendJSON(callMessage{Name: name, Body: request}); err == nil {
-		stream.socket.readTimeout = callTimeout + peerTimeout
+		if stream.socket.readTimeout = callTimeout + peerTimeout; name == callVerifyStore {
+			stream.socket.readTimeout = 0
+		}
 		err = json.NewDecoder(io.LimitReader(stream.reader, maxCallBytes)).Decode(&answer)
 	}
 	switch {
@@ -79,6 +81,9 @@ func (n *Node) serveCall(connection net.Conn) error {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, callTimeout)
 	defer cancel()
+	if request.Name == callVerifyStore {
+		ctx = n.ctx
+	}
 	var answer callMessage
 	err := fmt.Errorf("unknown call %q", request.Name)
 	if serve != nil {

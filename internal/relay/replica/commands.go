@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"example.org/vostok/internal/relay/store"
 )
 
 // The operator's commands. Each refuses to end the majority or to split the relay.
@@ -18,6 +20,9 @@ const (
 	callPrepareSecret = "prepare-secret"
 	callRetire        = "retire"
 	callSkipPeer      = "skip-peer"
+	callCheckComplete = "check-complete"
+	// callVerifyStore has no timeout, since it reads the whole store.
+	callVerifyStore = "verify-store"
 )
 
 var errCommandRunning = errors.New("another node command is in progress")
@@ -27,6 +32,8 @@ func (n *Node) listCommandHandlers() map[string]CallHandler {
 		callPrepareSecret: NewCallHandler(n.prepareSecret),
 		callRetire:        NewCallHandler(n.retire),
 		callSkipPeer:      NewCallHandler(n.skipPeer),
+		callCheckComplete: NewCallHandler(n.checkComplete),
+		callVerifyStore:   NewCallHandler(n.findRepairableDamage),
 		callMeasureCommit: NewCallHandler(n.measureCommit),
 		callStoreProbe:    NewCallHandler(n.storeProbe),
 	}
@@ -34,8 +41,8 @@ func (n *Node) listCommandHandlers() map[string]CallHandler {
 
 // Replace gives node number id to a new machine at address, and returns that
 // machine's membership. The two remaining nodes change their secret, so the old
-// machine is refused from then on.
-func (n *Node) Replace(ctx context.Context, id uint64, address string) (Membership, error) {
+// machine is refused from then on. ctx limits only the checks that precede that.
+func (n *Node) Replace(ctx context.Context, id uint64, address string, policy LossPolicy) (Membership, error) {
 	if err := CheckNodeNumber(id); err != nil {
 		return Membership{}, err
 	}
@@ -46,6 +53,34 @@ func (n *Node) Replace(ctx context.Context, id uint64, address string) (Membersh
 		return Membership{}, errCommandRunning
 	}
 	defer n.isCommandRunning.Store(false)
+	next, err := n.planReplacement(id, address)
+	if err == nil && policy == RefuseLoss {
+		if err = n.verifyRemainingNodes(ctx, id); err == nil {
+			next, err = n.planReplacement(id, address) // The verification can take long.
+		}
+	}
+	if err != nil {
+		return Membership{}, err
+	}
+	ctx, remaining := context.WithoutCancel(ctx), getThirdNode(n.id, id)
+	if err := n.Call(ctx, remaining, callPrepareSecret, next.Secret, nil); err != nil {
+		return Membership{}, err
+	}
+	if n.GetStatus().Nodes[id-1].Role != RoleUnreachable {
+		// If this fails, the old machine keeps running, and is refused.
+		_ = n.Call(ctx, id, callRetire, retirement{Reason: describeReplacement(id, address)}, nil)
+	}
+	if err := n.updateMembership(func(m *Membership) { m.Members, m.Secret, m.NextSecret = next.Members, next.Secret, nil }); err != nil {
+		return Membership{}, err
+	}
+	n.peers[remaining].inbound.replace(nil) // It learns of both changes when it reconnects.
+	// While this node leads a growth, no other has a vote.
+	next.Node, next.MayHaveVoted = id, !n.isSoleVoter.Load()
+	return next, nil
+}
+
+// planReplacement returns this node's next membership, or an error if the relay needs node id for its majority.
+func (n *Node) planReplacement(id uint64, address string) (Membership, error) {
 	next := n.GetMembership()
 	addresses := next.ListAddresses()
 	addresses[id-1] = address
@@ -54,33 +89,7 @@ func (n *Node) Replace(ctx context.Context, id uint64, address string) (Membersh
 	}
 	next.Members[id-1].Generation++
 	next.Secret, next.NextSecret = generateSecret(), nil
-	status := n.GetStatus()
-	if err := status.checkReplacement(id); err != nil {
-		return Membership{}, err
-	}
-	remaining := getThirdNode(n.id, id)
-	if err := n.checkRemainingVoters(id, remaining); err != nil {
-		return Membership{}, err
-	}
-	// A leader has every confirmed write, whatever the other node lacks.
-	if status.Nodes[n.id-1].Role != RoleLeader && status.Nodes[remaining-1].Role != RoleLeader {
-		if err := cmp.Or(n.checkRemainingLogs(status, id), status.checkRemainingData(id)); err != nil {
-			return Membership{}, err
-		}
-	}
-	if err := n.Call(ctx, remaining, callPrepareSecret, next.Secret, nil); err != nil {
-		return Membership{}, err
-	}
-	if status.Nodes[id-1].Role != RoleUnreachable {
-		// If this fails, the old machine keeps running, and is refused.
-		_ = n.Call(ctx, id, callRetire, retirement{Reason: describeReplacement(id, address)}, nil)
-	}
-	if err := n.updateMembership(func(m *Membership) { *m = next }); err != nil {
-		return Membership{}, err
-	}
-	n.peers[remaining].inbound.replace(nil) // It learns of both changes when it reconnects.
-	next.Node = id
-	return next, nil
+	return next, cmp.Or(n.GetStatus().checkReplacement(id), n.checkRemainingVoters(id, getThirdNode(n.id, id)))
 }
 
 func getThirdNode(first, second uint64) uint64 { return 1 + 2 + 3 - first - second }
@@ -108,41 +117,13 @@ func (s Status) checkReplacement(id uint64) error {
 func (n *Node) checkRemainingVoters(id, remaining uint64) error {
 	var hasVoter bool
 	err := n.call(func(l *loop) error {
-		hasVoter = l.peerLogs[remaining].HasVote || slices.Contains(l.log.applied.GetConfState().GetVoters(), n.id)
+		hasVoter = l.peerLogs[remaining].HasVote || l.hasVote()
 		return nil
 	})
 	if err == nil && !hasVoter {
 		return fmt.Errorf("node %d is needed, because neither node %d nor node %d has finished copying its store; start it, or restore a backup", id, n.id, remaining)
 	}
 	return err
-}
-
-// checkRemainingLogs returns an error if a node other than excluded may have lost entries
-// that it had acknowledged. Node excluded may then have their only copy.
-func (n *Node) checkRemainingLogs(status Status, excluded uint64) error {
-	for _, node := range status.Nodes {
-		if node.Node == excluded || node.AppliedIndex > 0 && node.LogGap == "" {
-			continue
-		}
-		cause := "a damaged log"
-		if node.AppliedIndex == 0 {
-			cause = "an empty disk"
-		}
-		return fmt.Errorf("node %d has %s, so only node %d may have some confirmed writes; start node %[3]d or, if it is lost, stop the other two "+
-			"and run `vostok relay node detach` on the one with the higher applied entry in `vostok relay node list`", node.Node, cause, excluded)
-	}
-	return nil
-}
-
-// checkRemainingData returns an error if a node other than excluded has damage that it has not repaired.
-func (s Status) checkRemainingData(excluded uint64) error {
-	for _, node := range s.Nodes {
-		if node.Node != excluded && node.Damage != "" {
-			return fmt.Errorf("on node %d %s, and only node %d may have intact copies; start node %[3]d or, if it is lost, "+
-				"run `vostok relay node continue` and repeat this command", node.Node, node.Damage, excluded)
-		}
-	}
-	return nil
 }
 
 func (r Report) hasVote() bool { return r.Role == RoleLeader || r.Role == RoleFollower }
@@ -194,8 +175,10 @@ func (n *Node) RetirePeers(ctx context.Context, onlyIfGrowing bool) (unreachable
 	if n.state.Load().Role != RoleLeader {
 		return nil, ErrNotLeader
 	}
-	if err := n.verifyStore(ctx); err != nil {
+	if damage, err := n.findRepairableDamage(ctx, struct{}{}); err != nil {
 		return nil, err
+	} else if damage != "" {
+		return nil, fmt.Errorf("%w on node %d, which still needs the others: %s; see `vostok relay status`", store.ErrCorrupt, n.id, damage)
 	}
 	var status raft.BasicStatus
 	var isSoleVoter bool
@@ -230,7 +213,9 @@ func (n *Node) RetirePeers(ctx context.Context, onlyIfGrowing bool) (unreachable
 // node, whose number it returns. If the disk of either is outdated, writes that
 // only it and the third node had are lost. It returns 0 for node 1 of a growing
 // relay, which continues without both peers.
-func (n *Node) ContinueWithout(ctx context.Context) (missing uint64, err error) {
+//
+// It reads no blobs, since the third node can still repair them when it returns.
+func (n *Node) ContinueWithout(ctx context.Context, policy LossPolicy) (missing uint64, err error) {
 	status := n.GetStatus()
 	absent := slices.DeleteFunc(n.ListPeers(), func(id uint64) bool { return status.Nodes[id-1].Role != RoleUnreachable })
 	switch len(absent) {
@@ -241,7 +226,10 @@ func (n *Node) ContinueWithout(ctx context.Context) (missing uint64, err error) 
 	}
 	missing = absent[0]
 	remaining := getThirdNode(n.id, missing)
-	if err := n.checkRemainingLogs(status, missing); err != nil {
+	if err := n.checkRemainingVoters(missing, remaining); err != nil {
+		return 0, err
+	}
+	if err := status.checkRemainingLogs(missing); err != nil && policy == RefuseLoss {
 		return 0, err
 	}
 	if err := n.Call(ctx, remaining, callSkipPeer, missing, nil); err != nil {
@@ -273,7 +261,7 @@ func (n *Node) skipPeer(_ context.Context, id uint64) (struct{}, error) {
 		if _, hasAnswered := l.peerLogs[id]; hasAnswered || l.raft != nil {
 			return nil
 		}
-		return l.recordPeerLog(id, peerLog{})
+		return l.recordPeerLog(id, peerLog{IsIncomplete: true})
 	})
 }
 

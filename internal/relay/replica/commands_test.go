@@ -29,7 +29,7 @@ func TestReplaceRefusesToEndTheMajority(t *testing.T) {
 	leader, running, dead := c.waitUntilRedundant()
 	c.cutPower(dead)
 	c.waitForRole(leader, dead, RoleUnreachable)
-	_, err := c.getNode(leader).Replace(t.Context(), running, "127.0.0.1:1")
+	_, err := c.getNode(leader).Replace(t.Context(), running, "127.0.0.1:1", RefuseLoss)
 	requireErrorText(t, err, "is needed")
 	c.put("key", "value")
 }
@@ -40,7 +40,7 @@ func TestReplacedMachineCannotReturnWithAnEditedFile(t *testing.T) {
 	edited := c.getNode(replaced).GetMembership()
 	c.cutPower(replaced)
 	c.waitForRole(leader, other, RoleFollower)
-	replacement, err := c.getNode(leader).Replace(t.Context(), replaced, "127.0.0.1:1")
+	replacement, err := c.getNode(leader).Replace(t.Context(), replaced, "127.0.0.1:1", RefuseLoss)
 	requireNoError(t, err)
 	c.waitUntil("the third node knows the replacement", func() bool { return c.getNode(other).GetMembership().Members == replacement.Members })
 	edited.Members[replaced-1].Generation = 9
@@ -61,7 +61,7 @@ func TestTwoNodesContinueOnlyWhenTold(t *testing.T) {
 	c := startCluster(t, nil)
 	c.put("key", "value")
 	c.waitUntilRedundant()
-	_, err := c.getNode(1).ContinueWithout(t.Context())
+	_, err := c.getNode(1).ContinueWithout(t.Context(), RefuseLoss)
 	requireErrorText(t, err, "all three nodes are running")
 	for id := range c.machines {
 		c.cutPower(id)
@@ -69,11 +69,11 @@ func TestTwoNodesContinueOnlyWhenTold(t *testing.T) {
 	intactDisk := c.machines[2].files
 	c.machines[2].files = vfs.NewCrashableMem()
 	c.start(1)
-	_, err = c.getNode(1).ContinueWithout(t.Context())
+	_, err = c.getNode(1).ContinueWithout(t.Context(), RefuseLoss)
 	requireErrorText(t, err, "both other nodes are unreachable")
 	c.start(2)
 	c.waitForRole(1, 2, RoleRecovering)
-	_, err = c.getNode(1).ContinueWithout(t.Context())
+	_, err = c.getNode(1).ContinueWithout(t.Context(), RefuseLoss)
 	requireErrorText(t, err, "empty disk")
 
 	c.cutPower(2)
@@ -81,7 +81,7 @@ func TestTwoNodesContinueOnlyWhenTold(t *testing.T) {
 	c.machines[2].files = intactDisk
 	c.start(2)
 	c.waitForRole(1, 2, RoleRecovering)
-	_, err = c.getNode(1).ContinueWithout(t.Context())
+	_, err = c.getNode(1).ContinueWithout(t.Context(), RefuseLoss)
 	requireNoError(t, err)
 	c.requireValue("key", "value")
 	c.put("key", "later")
@@ -162,9 +162,9 @@ func TestCommandsKeepTheThirdNodeWhileAnotherLacksEntries(t *testing.T) {
 				c.waitForRole(lagging, damaged, RoleRecovering)
 				c.waitForRole(damaged, lagging, RoleRecovering)
 				for _, id := range []uint64{damaged, lagging} {
-					_, err := c.getNode(id).ContinueWithout(t.Context())
+					_, err := c.getNode(id).ContinueWithout(t.Context(), RefuseLoss)
 					requireErrorText(t, err, expected)
-					_, err = c.getNode(id).Replace(t.Context(), missing, "127.0.0.1:1")
+					_, err = c.getNode(id).Replace(t.Context(), missing, "127.0.0.1:1", RefuseLoss)
 					requireErrorText(t, err, expected)
 				}
 			}
@@ -182,7 +182,7 @@ func TestLeaderOfAGrowthReplacesANodeBesideAnEmptyOne(t *testing.T) {
 	c.machines[2].files = vfs.NewCrashableMem()
 	c.start(2)
 	c.waitForRole(1, 2, RoleRecovering)
-	_, err := c.getNode(1).Replace(t.Context(), 3, "127.0.0.1:1")
+	_, err := c.getNode(1).Replace(t.Context(), 3, "127.0.0.1:1", RefuseLoss)
 	requireNoError(t, err)
 }
 
@@ -202,22 +202,18 @@ func (c *cluster) startWithOnlyIntactCopyMissing() (missing, damaged, lagging ui
 	return missing, damaged, lagging
 }
 
-// scrubUntilReported returns once node observer has the damage report of node damaged.
-func (c *cluster) scrubUntilReported(damaged, observer uint64) {
-	requireNoError(c.t, c.getNode(damaged).GetDisk().Scrub(c.t.Context()))
-	c.waitUntil("the damage is reported", func() bool { return c.getNode(observer).GetStatus().Nodes[damaged-1].Damage != "" })
-}
-
-func TestReplaceKeepsTheThirdNodeWhileAnotherHasDamagedBlobs(t *testing.T) {
+// The damage follows the first scrub, as does the replay of a damaged blob after a crash.
+func TestReplaceKeepsTheThirdNodeWhileAnotherHasUndetectedDamage(t *testing.T) {
 	c := startCluster(t, nil)
 	missing, damaged, lagging := c.startWithOnlyIntactCopyMissing()
-	c.scrubUntilReported(damaged, lagging)
-	_, err := c.getNode(lagging).Replace(t.Context(), missing, "127.0.0.1:1")
-	requireErrorText(t, err, "may have intact copies")
-	_, err = c.getNode(lagging).ContinueWithout(t.Context())
+	for _, id := range []uint64{lagging, damaged} {
+		_, err := c.getNode(id).Replace(t.Context(), missing, "127.0.0.1:1", RefuseLoss)
+		requireErrorText(t, err, "may have intact copies")
+	}
+	_, err := c.getNode(lagging).ContinueWithout(t.Context(), RefuseLoss)
 	requireNoError(t, err)
 	c.waitUntil("the lost node can be replaced", func() bool {
-		_, err := c.getNode(lagging).Replace(t.Context(), missing, "127.0.0.1:1")
+		_, err := c.getNode(lagging).Replace(t.Context(), missing, "127.0.0.1:1", AcceptLoss)
 		return err == nil
 	})
 }

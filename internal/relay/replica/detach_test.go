@@ -19,7 +19,7 @@ func buildDetachOptions(files vfs.FS) Options {
 func (c *cluster) viewDetached(id uint64, function func(store.Reader) error) {
 	c.t.Helper()
 	options := buildDetachOptions(c.machines[id].files)
-	requireNoError(c.t, Detach(options))
+	requireNoError(c.t, Detach(c.t.Context(), options, AcceptLoss))
 	database, err := store.Open(options.StoreDirectory, options.Store)
 	requireNoError(c.t, err)
 	defer func() { requireNoError(c.t, database.Close()) }()
@@ -54,7 +54,7 @@ func TestShrinkingRepairsTheRemainingCopyFirst(t *testing.T) {
 func TestDetachRefusesAMissingOrEmptyStore(t *testing.T) {
 	files := vfs.NewMem()
 	for range 2 { // The first call leaves an empty store.
-		requireErrorText(t, Detach(buildDetachOptions(files)), "is missing or empty")
+		requireErrorText(t, Detach(t.Context(), buildDetachOptions(files), AcceptLoss), "is missing or empty")
 	}
 }
 

@@ -45,7 +45,7 @@ func IsReplicated(database *store.Store) (bool, error) {
 // Detach turns the store of a stopped node into that of a one-node relay. It
 // applies the whole log first, since any entry may have been committed by this
 // node and one other. Only StoreDirectory, Directory and Store are read.
-func Detach(options Options) (err error) {
+func Detach(ctx context.Context, options Options, policy LossPolicy) (err error) {
 	options.applyDefaults()
 	n := &Node{options: options, logger: options.Store.Logger}
 	lock, err := n.lockDirectory()
@@ -64,6 +64,11 @@ func Detach(options Options) (err error) {
 	// An interrupted call leaves the rows without a position.
 	if _, hasDomain, err := log.disk.GetRow(store.NewKey(store.TableRelay)); log.applied.GetIndex() == 0 && !hasDomain {
 		return errors.Join(err, fmt.Errorf("the store in %s is missing or empty; mount it, detach another node, or restore a backup", options.StoreDirectory))
+	}
+	if policy == RefuseLoss {
+		if err := verifyDetachedLog(ctx, log); err != nil {
+			return err
+		}
 	}
 	if err := log.recordLoss(); err != nil {
 		return err
@@ -169,7 +174,7 @@ func (n *Node) describeOpenError(err error) error {
 	if !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	return fmt.Errorf("%s; try again, and if the %w persists, copy %s with a tool that skips unreadable sectors or, if both other nodes have the relay's data, empty it",
+	return fmt.Errorf("%s; if the %w persists, start this node while both others are running, so that it copies their store, or copy %s with a tool that skips unreadable sectors",
 		err.Error(), syscall.EIO, n.options.StoreDirectory)
 }
 
@@ -178,6 +183,11 @@ func (n *Node) openDisk() (*diskLog, error) {
 	log, err := n.openFiles()
 	if err != nil {
 		return nil, err
+	}
+	if log.applied.GetIndex() > 0 {
+		if err := n.updateMembership(func(m *Membership) { m.MayHaveVoted = true }); err != nil {
+			return nil, errors.Join(err, log.disk.Close())
+		}
 	}
 	n.disk.Store(log.disk)
 	n.clusterID.Store(new(readClusterID(log)))

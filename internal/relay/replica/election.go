@@ -44,7 +44,7 @@ func (l *loop) step(message *raftpb.Message) {
 	mayCampaign := before.RaftState == raft.StateLeader && before.LeadTransferee == raft.None
 	switch {
 	case after.Lead == message.GetFrom():
-		l.silentTicks = 0
+		l.silentTicks, l.suspectsLoss = 0, false
 	case mayCampaign && after.Lead == raft.None && message.GetType() == raftpb.MsgAppResp:
 		// A follower is in a later term, as after it has lost entries.
 		_ = l.raft.Campaign() // It returns no error for a voter.

@@ -21,7 +21,7 @@ func (c *cluster) restoreFounder() {
 // startFounderAlone starts node 1 of a growing relay, and confirms its disk as its operator would.
 func (c *cluster) startFounderAlone() {
 	c.start(1)
-	_, err := c.getNode(1).ContinueWithout(c.t.Context())
+	_, err := c.getNode(1).ContinueWithout(c.t.Context(), RefuseLoss)
 	requireNoError(c.t, err)
 	c.waitForRole(1, 1, RoleLeader)
 }
@@ -63,14 +63,14 @@ func TestReplaceRefusesToRemoveTheOnlyVoter(t *testing.T) {
 		c.start(id)
 	}
 	c.waitForRole(2, 3, RoleRecovering)
-	_, err := c.getNode(2).Replace(t.Context(), 1, "127.0.0.1:1")
+	_, err := c.getNode(2).Replace(t.Context(), 1, "127.0.0.1:1", RefuseLoss)
 	requireErrorText(t, err, "is needed")
 }
 
 // growAgain makes the stopped node 1 a one-node relay, and then the founder of another cluster.
 func (c *cluster) growAgain() {
 	options := buildDetachOptions(c.machines[1].files)
-	requireNoError(c.t, Detach(options))
+	requireNoError(c.t, Detach(c.t.Context(), options, AcceptLoss))
 	database, err := store.Open(options.StoreDirectory, options.Store)
 	requireNoError(c.t, err)
 	requireNoError(c.t, errors.Join(database.Update(c.t.Context(), func(tx *store.Tx) error {

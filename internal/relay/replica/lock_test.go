@@ -12,7 +12,7 @@ func TestSecondProcessLeavesAReplacementInProgressAlone(t *testing.T) {
 	requireNoError(t, node.call(func(l *loop) error {
 		return l.restartEmpty(func() error {
 			deleteErr := node.deleteStore()
-			if err := Detach(buildDetachOptions(files)); !errors.Is(err, syscall.EAGAIN) || !node.hasPath(node.buildWorkPath(acceptedDirectoryName)) {
+			if err := Detach(t.Context(), buildDetachOptions(files), AcceptLoss); !errors.Is(err, syscall.EAGAIN) || !node.hasPath(node.buildWorkPath(acceptedDirectoryName)) {
 				t.Errorf("Detach returned %v, expected EAGAIN and no change to the store", err)
 			}
 			return deleteErr

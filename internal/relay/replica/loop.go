@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -45,6 +46,8 @@ type loop struct {
 	raft     *raft.RawNode
 	peerLogs map[uint64]peerLog
 	floor    voteFloor
+	// suspectsLoss is set from updateLossSuspicion until the relay has a leader.
+	suspectsLoss bool
 	// recoveryTicks counts the ticks from the first peer's answer until Raft has started.
 	recoveryTicks int
 	// silentTicks counts the ticks since the last message from the leader.
@@ -62,7 +65,12 @@ type loop struct {
 
 func openLoop(n *Node) (l *loop, err error) {
 	l = &loop{node: n, peerLogs: map[uint64]peerLog{}}
-	if l.log, err = n.openDisk(); errors.Is(err, store.ErrCorrupt) {
+	l.log, err = n.openDisk()
+	if errors.Is(err, syscall.EIO) {
+		l.log, err = n.openDisk() // The error may be transient.
+	}
+	// An unreadable store may be the only copy, unless both peers show otherwise.
+	if errors.Is(err, store.ErrCorrupt) || errors.Is(err, syscall.EIO) && n.probePeers() {
 		n.logger.Error("the store is damaged; copying it from the other nodes", "error", err)
 		if err = n.setStoreAside(); err == nil {
 			l.log, err = n.openDisk()
@@ -159,7 +167,10 @@ func (l *loop) describeLog(id uint64) (answer peerLog, err error) {
 		return answer, err
 	}
 	l.scheduleCampaign() // That node may complete a majority.
-	answer = peerLog{Term: l.log.hardState.GetTerm(), Last: l.log.getLastID(), HasVote: slices.Contains(l.log.applied.GetConfState().GetVoters(), l.node.id)}
+	answer = peerLog{
+		Term: l.log.hardState.GetTerm(), Last: l.log.getLastID(), HasVote: l.hasVote(),
+		MayHaveVoted: l.node.GetMembership().MayHaveVoted, IsIncomplete: l.isIncomplete(), SuspectsLoss: l.suspectsLoss,
+	}
 	if l.leadership != nil {
 		answer.Acknowledged.Index = l.raft.Status().Progress[id].Match
 		answer.Acknowledged.Term, _ = l.log.Term(answer.Acknowledged.Index) // 0 if compacted
@@ -173,6 +184,7 @@ func (l *loop) recordPeerLog(id uint64, answer peerLog) error {
 	if answer.HasVote && l.isSoleVoter() {
 		return l.replaceOutdatedStore(id)
 	}
+	l.updateLossSuspicion(id, answer)
 	if l.peerLogs[id] = answer; len(l.peerLogs) < NodeCount-1 {
 		return nil
 	}
@@ -213,6 +225,10 @@ func (l *loop) startRaft() (err error) {
 }
 
 func (l *loop) isCatchingUp() bool { return l.log.getLastID().isBefore(l.floor.last) }
+
+func (l *loop) hasVote() bool {
+	return slices.Contains(l.log.applied.GetConfState().GetVoters(), l.node.id)
+}
 
 func (l *loop) isGrowing() bool { return len(l.log.applied.GetConfState().GetLearners()) > 0 }
 
@@ -375,6 +391,7 @@ func (l *loop) updateLeadership() error {
 	}
 	if isLeader && l.leadership == nil {
 		l.leadership = newLeadership(l.node.ctx, status.GetTerm())
+		return l.recordSuspectedLoss()
 	}
 	return nil
 }
@@ -449,7 +466,7 @@ func (l *loop) publishState() {
 		report.Role = RoleLeader
 	case l.isCatchingUp():
 		report.Role = RoleCatchingUp
-	case !slices.Contains(l.log.applied.GetConfState().GetVoters(), l.node.id):
+	case !l.hasVote():
 		report.Role = RoleLearner
 	}
 	l.node.publishState(report)

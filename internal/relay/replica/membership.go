@@ -44,6 +44,9 @@ type Membership struct {
 	Secret []byte `json:"secret"`
 	// NextSecret replaces Secret as soon as another node is seen to use it.
 	NextSecret []byte `json:"next_secret,omitempty"`
+	// MayHaveVoted is set once this node has a copy of the store, and outlives that copy.
+	// The replacement of a machine inherits it.
+	MayHaveVoted bool `json:"may_have_voted,omitempty"`
 	// Retirement says why this machine is no longer a node, and is empty otherwise.
 	Retirement string `json:"retirement,omitempty"`
 }

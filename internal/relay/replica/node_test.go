@@ -194,7 +194,7 @@ func TestReplacedMachineIsRefused(t *testing.T) {
 	c.put("key", "value")
 	leader, replaced, _ := c.waitUntilRedundant()
 	oldNode, socket := c.getNode(replaced), bindSocket(t)
-	membership, err := c.getNode(leader).Replace(t.Context(), replaced, socket.Addr().String())
+	membership, err := c.getNode(leader).Replace(t.Context(), replaced, socket.Addr().String(), RefuseLoss)
 	requireNoError(t, err)
 	<-oldNode.Done()
 	if err := oldNode.Close(); err == nil || !strings.Contains(err.Error(), "was replaced") {
@@ -280,7 +280,7 @@ func TestDetachKeepsEntriesThatWereNotApplied(t *testing.T) {
 	_, survivor, _ := c.waitUntilRedundant()
 	c.cutPower(survivor) // The store is not synced, so only the log has the write.
 	options := Options{StoreDirectory: "/store", Directory: "/raft", Store: store.Options{FS: c.machines[survivor].files}}
-	requireNoError(t, Detach(options))
+	requireNoError(t, Detach(c.t.Context(), options, AcceptLoss))
 	database, err := store.Open(options.StoreDirectory, options.Store)
 	requireNoError(t, err)
 	value, readErr := getValue(t.Context(), database, "key")

@@ -31,6 +31,10 @@ type peerLog struct {
 	Acknowledged entryID `json:"acknowledged"`
 	// HasVote is false for a learner.
 	HasVote bool `json:"has_vote,omitempty"`
+	// MayHaveVoted is from the Membership, and the other two are explained in loss.go.
+	MayHaveVoted bool `json:"may_have_voted,omitempty"`
+	IsIncomplete bool `json:"is_incomplete,omitempty"`
+	SuspectsLoss bool `json:"suspects_loss,omitempty"`
 }
 
 // voteFloor bounds what a node may have promised before it started.
@@ -98,9 +102,9 @@ func (l *loop) isSoleVoter() bool {
 	return true
 }
 
-// tickSoleVoter ends the recovery of a sole voter that only one peer has answered. Both
-// get their votes in one entry, so either can show that its disk is outdated. The other
-// may not exist yet, and gets an election timeout to answer.
+// tickSoleVoter ends the recovery of a sole voter that only one peer has answered. Both get
+// their votes in one entry, after both have copied the store, so one that never has shows that
+// the growth has not ended. The other may not exist yet, and gets an election timeout to answer.
 func (l *loop) tickSoleVoter() error {
 	if len(l.peerLogs) == 0 {
 		return nil
@@ -109,7 +113,7 @@ func (l *loop) tickSoleVoter() error {
 		return nil
 	}
 	for _, answer := range l.peerLogs {
-		if answer.Term > l.log.hardState.GetTerm() || l.log.getLastID().isBefore(answer.Last) {
+		if answer.MayHaveVoted || answer.Term > l.log.hardState.GetTerm() {
 			return nil
 		}
 	}

@@ -86,21 +86,21 @@ func (n *Node) repairFromPeers(ctx context.Context, disk *store.Disk) (irreparab
 	return irreparableCount
 }
 
-// verifyStore reads and repairs the whole store. It returns an error if a peer may have
-// data that this node still cannot read.
-func (n *Node) verifyStore(ctx context.Context) error {
+// findRepairableDamage reads and repairs the whole store. It describes the damage if a peer may
+// have data that this node still cannot read, and otherwise returns an empty string.
+func (n *Node) findRepairableDamage(ctx context.Context, _ struct{}) (string, error) {
 	disk := n.GetDisk()
 	for irreparableCount, previous := 0, []store.BlobID(nil); ; irreparableCount = n.repairFromPeers(ctx, disk) {
 		// One pass lists a bounded number of blobs.
 		if err := disk.Scrub(ctx); err != nil && !errors.Is(err, store.ErrCorrupt) {
-			return err
+			return "", err
 		}
 		damage, damaged := disk.GetDamage(), disk.ListDamagedBlobs()
 		if damage.Rows == "" && len(damaged) <= irreparableCount {
-			return nil
+			return "", nil
 		}
 		if damage.Rows != "" || slices.Equal(damaged, previous) {
-			return fmt.Errorf("%w on node %d, which still needs the others: %s; see `vostok relay status`", store.ErrCorrupt, n.id, damage)
+			return damage.String(), nil
 		}
 		previous = damaged
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"example.org/vostok/internal/relay/store"
@@ -22,7 +23,9 @@ func TestBlobIsIrreparableOnlyOnceBothPeersHaveItDamaged(t *testing.T) {
 				requireNoError(t, c.getNode(id).GetDisk().Scrub(t.Context()))
 			}
 			c.heal()
-			requireErrorText(t, c.getNode(first).verifyStore(t.Context()), "cannot be read")
+			if damage, err := c.getNode(first).findRepairableDamage(t.Context(), struct{}{}); err != nil || !strings.Contains(damage, "cannot be read") {
+				t.Fatalf("the verification returned %q and %v, expected damaged blobs", damage, err)
+			}
 			disk := c.getNode(first).GetDisk()
 			blob := disk.ListDamagedBlobs()[0]
 			if _, err := disk.ReadBlob(blob); !errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrBlobLost) {

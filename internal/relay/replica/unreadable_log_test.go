@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -10,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -32,7 +32,7 @@ func TestReadErrorTruncatesNoLogThatNoLeaderWouldResend(t *testing.T) {
 				options.applyDefaults()
 				_, err = (&Node{options: options, id: 1, logger: options.Store.Logger}).openFiles()
 			} else {
-				err = Detach(options)
+				err = Detach(c.t.Context(), options, AcceptLoss)
 			}
 			// ErrCorrupt would make a start set the store aside.
 			if err == nil || errors.Is(err, store.ErrCorrupt) {
@@ -147,24 +147,51 @@ func (c *cluster) waitUntilApplied(id uint64, name string) {
 	})
 }
 
-func TestKnownIssueReadErrorOnOneNodeStopsAllAfterAPowerLoss(t *testing.T) {
-	c := startCluster(t, nil)
+func TestNodeWithAnUnreadableLogCopiesTheStoreOnlyFromTwoCompletePeers(t *testing.T) {
+	c := startCluster(t, useDefaultTicks)
 	c.put("key", "value")
 	c.waitUntilApplied(1, "key")
 	for id := range c.machines {
 		c.cutPower(id)
 	}
+	intactDisk := c.machines[3].files
+	c.machines[3].files = vfs.NewCrashableMem()
 	c.start(2)
 	c.start(3)
-	c.waitForRole(2, 3, RoleRecovering)
 	options := c.buildUnreadableLogOptions()
 	var err error
 	options.Membership, err = ReadMembership(c.machines[1].membershipPath)
 	requireNoError(t, err)
 	options.MembershipPath, options.Listener = c.machines[1].membershipPath, bindSocket(t).Attach()
-	node, err := Start(options)
-	if err == nil {
-		requireNoError(t, node.Close())
+	if _, err := Start(options); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("beside an empty node Start returned %v, expected EIO", err)
 	}
-	knownissue.ExpectFailure(t, err == nil || !c.getNode(2).GetStatus().IsRecovering(), "nodes 2 and 3 wait for node 1, whose start returned %v", err)
+
+	c.cutPower(3)
+	c.machines[3].files = intactDisk
+	c.start(3)
+	c.waitForRole(2, 3, RoleRecovering)
+	files := c.machines[1].files
+	badSegments, err := files.List("/store/segments")
+	requireNoError(t, err)
+	options.Store.FS = errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		_, statErr := files.Stat("/store/" + workDirectoryName + "/" + damagedDirectoryName)
+		isOldFile := statErr != nil && slices.Contains(badSegments, files.PathBase(operation.Path))
+		if operation.Kind == errorfs.OpFileReadAt && isOldFile && operation.Offset > 0 {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	// A busy machine can make a probe time out, after which a supervisor starts the node again.
+	var node *Node
+	c.waitUntil("node 1 starts", func() bool {
+		options.Listener = bindSocket(t).Attach()
+		node, err = Start(options)
+		return err == nil
+	})
+	requireNoError(t, node.Close())
+	c.start(1)
+	c.waitUntilRedundant()
+	c.requireValue("key", "value")
+	c.requireLoss(false)
 }

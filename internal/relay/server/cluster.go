@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"example.org/vostok/internal/atomicfile"
@@ -31,6 +32,17 @@ var errOneNode = errors.New("the relay has one node; see `vostok relay node grow
 
 // NodeCount is the number of nodes of a replicated relay.
 const NodeCount = replica.NodeCount
+
+// NodeOption modifies a command that gives up a node.
+type NodeOption string
+
+// AcceptLoss lets the command proceed although the remaining nodes may lack confirmed writes, or
+// have them only damaged. The relay reports what is lost, and skips the UIDs of lost writes.
+const AcceptLoss NodeOption = "accept_loss"
+
+func selectLossPolicy(options []NodeOption) replica.LossPolicy {
+	return replica.LossPolicy(slices.Contains(options, AcceptLoss))
+}
 
 // JoinFile is everything that a new machine needs to become a node, including
 // the relay's private keys.
@@ -164,13 +176,18 @@ func Grow(ctx context.Context, directory string, addresses [NodeCount]string) ([
 }
 
 // ReplaceNode gives node number id to a new machine at address, and returns its
-// join file. The old machine is refused from then on.
-func (s *Server) ReplaceNode(id uint64, address string) (JoinFile, error) {
+// join file. The old machine is refused from then on. It first reads the whole store of the
+// remaining leader, or else of both remaining nodes.
+func (s *Server) ReplaceNode(id uint64, address string, options ...NodeOption) (JoinFile, error) {
+	return s.replaceNode(context.Background(), id, address, selectLossPolicy(options))
+}
+
+func (s *Server) replaceNode(ctx context.Context, id uint64, address string, policy replica.LossPolicy) (JoinFile, error) {
 	node := s.node.Load()
 	if node == nil {
 		return JoinFile{}, errOneNode
 	}
-	membership, err := node.Replace(context.Background(), id, address)
+	membership, err := node.Replace(ctx, id, address, policy)
 	if err != nil {
 		return JoinFile{}, err
 	}
@@ -178,9 +195,9 @@ func (s *Server) ReplaceNode(id uint64, address string) (JoinFile, error) {
 }
 
 // ReplaceNode is Server.ReplaceNode for the node that runs in directory.
-func ReplaceNode(ctx context.Context, directory string, id uint64, address string) (JoinFile, error) {
+func ReplaceNode(ctx context.Context, directory string, id uint64, address string, options ...NodeOption) (JoinFile, error) {
 	var file JoinFile
-	query := url.Values{"node": {strconv.FormatUint(id, 10)}, "address": {address}}
+	query := url.Values{"node": {strconv.FormatUint(id, 10)}, "address": {address}, "accept_loss": {strconv.FormatBool(bool(selectLossPolicy(options)))}}
 	err := callAdmin(ctx, directory, http.MethodPost, adminReplacePath+"?"+query.Encode(), &file)
 	return file, err
 }
@@ -240,7 +257,9 @@ func (s *Server) listCallHandlers() map[string]replica.CallHandler {
 func (s *Server) addClusterRoutes(mux *http.ServeMux) {
 	s.addOperatorRoutes(mux)
 	handleAdminPost(mux, adminShrinkPath, s.Shrink)
-	handleAdminPost(mux, adminContinuePath, func(ctx context.Context, _ struct{}) (uint64, error) { return s.ContinueWithTwoNodes(ctx) })
+	handleAdminPost(mux, adminContinuePath, func(ctx context.Context, request continueRequest) (uint64, error) {
+		return s.ContinueWithTwoNodes(ctx, request.Options...)
+	})
 	mux.HandleFunc("POST "+adminGrowPath, func(writer http.ResponseWriter, request *http.Request) {
 		var addresses [NodeCount]string
 		copy(addresses[:], request.URL.Query()["address"])
@@ -251,7 +270,7 @@ func (s *Server) addClusterRoutes(mux *http.ServeMux) {
 		var file JoinFile
 		id, err := strconv.ParseUint(request.FormValue("node"), 10, 64)
 		if err == nil {
-			file, err = s.ReplaceNode(id, request.FormValue("address"))
+			file, err = s.replaceNode(request.Context(), id, request.FormValue("address"), request.FormValue("accept_loss") == "true")
 		}
 		writeAdminResponse(writer, file, err)
 	})

@@ -48,7 +48,7 @@ func (s *Server) Shrink(ctx context.Context, options ShrinkOptions) (result Shri
 	}
 	s.node.Store(nil)
 	if err = node.Close(); err == nil {
-		err = replica.Detach(buildReplicaOptions(s.config, s.options))
+		err = replica.Detach(ctx, buildReplicaOptions(s.config, s.options), replica.AcceptLoss) // RetirePeers has verified the store.
 	}
 	if err == nil {
 		err = removeMembership(s.config)
@@ -70,28 +70,33 @@ func Shrink(ctx context.Context, directory string, options ShrinkOptions) (Shrin
 
 // ContinueWithTwoNodes lets this node and its running peer serve although the
 // third has not answered since they started. It returns that node's number.
-func (s *Server) ContinueWithTwoNodes(ctx context.Context) (uint64, error) {
+func (s *Server) ContinueWithTwoNodes(ctx context.Context, options ...NodeOption) (uint64, error) {
 	node := s.node.Load()
 	if node == nil {
 		return 0, errOneNode
 	}
-	return node.ContinueWithout(ctx)
+	return node.ContinueWithout(ctx, selectLossPolicy(options))
 }
 
 // ContinueWithTwoNodes is Server.ContinueWithTwoNodes for the node that runs in directory.
-func ContinueWithTwoNodes(ctx context.Context, directory string) (uint64, error) {
-	return postAdmin[uint64](ctx, directory, adminContinuePath, struct{}{})
+func ContinueWithTwoNodes(ctx context.Context, directory string, options ...NodeOption) (uint64, error) {
+	return postAdmin[uint64](ctx, directory, adminContinuePath, continueRequest{options})
+}
+
+type continueRequest struct {
+	Options []NodeOption `json:"options,omitempty"`
 }
 
 // Detach turns the stopped node in directory into a one-node relay. It is the
 // way back when the other nodes are lost, and refuses while one of them answers.
-// They must never start again, and whatever only they had is gone.
-func Detach(directory string) error {
-	return DetachWithOptions(context.Background(), directory, Options{})
+// They must never start again, and whatever only they had is gone. It reads the
+// whole store, and refuses a damaged one without AcceptLoss.
+func Detach(directory string, options ...NodeOption) error {
+	return DetachWithOptions(context.Background(), directory, Options{}, options...)
 }
 
 // DetachWithOptions is Detach with the relay's own way to reach its nodes.
-func DetachWithOptions(ctx context.Context, directory string, options Options) error {
+func DetachWithOptions(ctx context.Context, directory string, options Options, nodeOptions ...NodeOption) error {
 	config, err := LoadConfig(directory)
 	if err != nil {
 		return err
@@ -109,7 +114,7 @@ func DetachWithOptions(ctx context.Context, directory string, options Options) e
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := replica.Detach(replicaOptions); err != nil {
+	if err := replica.Detach(ctx, replicaOptions, selectLossPolicy(nodeOptions)); err != nil {
 		return describeStoreError(config, err)
 	}
 	// The lost nodes may have assigned UIDs that this one would assign again.

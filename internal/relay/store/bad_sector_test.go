@@ -9,8 +9,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"example.org/vostok/internal/knownissue"
 )
 
 // badSectorFS fails each read that includes one byte of the files called name.
@@ -122,20 +120,12 @@ func TestReadErrorInAnAbandonedBlobIsNewDamage(t *testing.T) {
 	}
 }
 
-func TestBadSegmentHeaderIsNoDamageOfRows(t *testing.T) {
+func TestBadSegmentHeaderFailsNoCheckpoint(t *testing.T) {
 	s := openTestStore(t, badSectorFS{vfs.NewMem(), "00000001.seg", 0})
 	putBlob(t, s, buildRandomBytes(1, 20<<10))
-	if _, err := s.disk.Checkpoint(t.Context(), "copy"); err != nil && !errors.Is(err, ErrUnreadable) {
-		t.Errorf("Checkpoint returned %v, expected ErrUnreadable or no error", err)
+	for _, directory := range []string{"copy", "second copy"} {
+		if damaged, err := s.disk.Checkpoint(t.Context(), directory); err != nil || len(damaged) > 0 || s.disk.GetDamage() != (Damage{}) {
+			t.Errorf("Checkpoint to %q returned %v and %v with the damage %q, expected none", directory, damaged, err, s.disk.GetDamage())
+		}
 	}
-	if damaged, err := s.disk.Checkpoint(t.Context(), "second copy"); err != nil || len(damaged) > 0 || s.disk.GetDamage() != (Damage{}) {
-		t.Errorf("the second Checkpoint returned %v and %v with the damage %q, expected none", damaged, err, s.disk.GetDamage())
-	}
-}
-
-func TestKnownIssueBadSegmentHeaderFailsACheckpoint(t *testing.T) {
-	s := openTestStore(t, badSectorFS{vfs.NewMem(), "00000001.seg", 0})
-	putBlob(t, s, buildRandomBytes(1, 20<<10))
-	_, err := s.disk.Checkpoint(t.Context(), "copy")
-	knownissue.ExpectFailure(t, err == nil, "Checkpoint returned %v, expected no error", err)
 }

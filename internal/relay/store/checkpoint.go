@@ -26,8 +26,11 @@ func (d *Disk) Checkpoint(ctx context.Context, directory string) (damaged []Blob
 		return nil, err
 	}
 	defer d.gate.leave()
-	if err = d.linkFiles(directory); err == nil {
-		damaged, err = d.verifyCopy(ctx, directory)
+	if damaged, err = d.writeCopy(ctx, directory); errors.Is(err, ErrUnreadable) {
+		// Opening a copy reads only the end of its log, and the first attempt has begun a new segment.
+		if err = d.options.FS.RemoveAll(directory); err == nil {
+			damaged, err = d.writeCopy(ctx, directory)
+		}
 	}
 	if errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrUnreadable) { // That comes from a segment, which holds no rows.
 		d.reportDamagedRows(err)
@@ -39,6 +42,13 @@ func (d *Disk) Checkpoint(ctx context.Context, directory string) (damaged []Blob
 		_, _ = d.readBlob(d.getRows(), id, 0, wholeBlob) // This reports it, unless it has been repaired.
 	}
 	return damaged, nil
+}
+
+func (d *Disk) writeCopy(ctx context.Context, directory string) (damaged []BlobID, _ error) {
+	if err := d.linkFiles(directory); err != nil {
+		return nil, err
+	}
+	return d.verifyCopy(ctx, directory)
 }
 
 func (d *Disk) linkFiles(directory string) error {

@@ -252,8 +252,8 @@ func (d *Disk) AbandonDamagedBlobs() (count int, err error) {
 	return count, nil
 }
 
-// GetLoss describes the confirmed transactions that a one-node relay lost to a
-// damaged log. It returns an empty string if there were none, or after AcceptLoss.
+// GetLoss describes the confirmed transactions that the relay has lost to damaged logs or empty
+// disks. It returns an empty string if there were none, or after AcceptLoss.
 func GetLoss(reader Reader) (string, error) {
 	description, _, err := reader.Get(lossKey)
 	return string(description), err
@@ -262,10 +262,15 @@ func GetLoss(reader Reader) (string, error) {
 // TakeNewLoss returns true once after each loss that GetLoss describes.
 func (tx *Tx) TakeNewLoss() (bool, error) {
 	_, found, err := tx.Get(newLossKey)
-	if found {
-		tx.Delete(newLossKey)
+	if !found {
+		return false, err
 	}
-	return found, err
+	tx.Delete(newLossKey)
+	description, hasLoss, err := tx.Get(lossKey)
+	if hasLoss {
+		tx.Set(lossKey, description) // This copies it to the other nodes, which may lead later.
+	}
+	return true, err
 }
 
 // AcceptLoss makes GetLoss return an empty string.

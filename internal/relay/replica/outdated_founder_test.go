@@ -7,12 +7,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"example.org/vostok/internal/knownissue"
 )
 
 // Only node 3, which is stopped, has the confirmed write.
-func TestKnownIssueOutdatedFounderServesWithAnEmptyPeer(t *testing.T) {
+func TestOutdatedFounderWaitsBesideAnEmptyPeer(t *testing.T) {
 	c := startCluster(t, nil)
 	c.put("key", "value")
 	c.waitUntilRedundant()
@@ -21,18 +19,22 @@ func TestKnownIssueOutdatedFounderServesWithAnEmptyPeer(t *testing.T) {
 	c.start(2)
 	c.start(1)
 	c.checkFounderWaits()
+	c.requireValue("key", "value")
 }
 
 func (c *cluster) checkFounderWaits() {
 	c.waitUntil("node 1 leads, or has waited for node 3", func() bool {
 		return c.getReport(1).Role == RoleLeader || c.getNode(1).tickCount.Load() > 20*electionTicks
 	})
-	role := c.getReport(1).Role
-	knownissue.ExpectFailure(c.t, role == RoleRecovering, "node 1 has the role %q without a confirmed write, expected %q", role, RoleRecovering)
+	if role := c.getReport(1).Role; role != RoleRecovering {
+		c.t.Fatalf("node 1 has the role %q without a confirmed write, expected %q", role, RoleRecovering)
+	}
+	c.start(3)
+	c.waitUntil("node 1 has copied the store", func() bool { return c.getNode(1).GetStatus().IsRedundant() })
 }
 
 // Node 2 stops as a learner, so its log is no newer than the copy of node 1.
-func TestKnownIssueOutdatedFounderServesWithAPeerThatMissedItsPromotion(t *testing.T) {
+func TestOutdatedFounderWaitsBesideAPeerThatMissedItsPromotion(t *testing.T) {
 	c := startCluster(t, nil)
 	c.restoreFounder()
 	c.machines[2].files, c.machines[3].files = vfs.NewCrashableMem(), vfs.NewCrashableMem()
