@@ -11,6 +11,7 @@ refusal by address, so it retried all of them.
 **Fix.** A device starts a further group, with its own payload, for each 16 at one address. That had been rejected for fear of a flood,
 without a measurement. It sends one copy per contact, which the retries exceeded within 20 minutes.
 
-**Test.** `TestEveryContactAtASharedAddressIsReached`.
+One more message for each 16 such contacts exceeded the budget of one per 200. So a mailbox now takes 200 key packets of one message. The quota charges
+each slice its full size, so a flood fills no more of a mailbox than before, but one update that repeats an address now stores 200 slices instead of 16.
 
-**Cost.** One more message for each further 16 such contacts. That exceeds the budget, and is **open**: `TestKnownIssueContactsAtASharedAddressExceedTheBudget`.
+**Test.** `TestContactsAtASharedAddressAreReachedWithinTheBudget`.

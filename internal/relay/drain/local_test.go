@@ -90,8 +90,8 @@ func TestTreeWithLoopStoresFewSlicesOfAnUpdateThatRepeatsItsRoot(t *testing.T) {
 		f.Deliver(newSlices("payload", owners[0], 50_000))
 		time.Sleep(time.Hour)
 		for _, owner := range owners {
-			if count := f.GetStatus(owner).MessageCount; count != 16 {
-				t.Errorf("%s has %d slices, expected 16", owner, count)
+			if count := f.GetStatus(owner).MessageCount; count != api.MaxKeyPacketsPerAddress {
+				t.Errorf("%s has %d slices, expected %d", owner, count, api.MaxKeyPacketsPerAddress)
 			}
 		}
 	})
