@@ -50,17 +50,12 @@ func (c *Service) GetInviteLink(groupID string) (string, error) {
 			}
 			link.GroupName = cmp.Or(profile.NormalizeName(state.Name), groupID)
 		}
-		own, ownErr := profile.GetOwnCertificate(tx)
-		stored, accountErr := records.LoadAccount(tx)
-		invitations, err := c.listInvitations(tx)
-		if err := cmp.Or(ownErr, accountErr, err); err != nil {
-			return err
+		own, err := profile.GetOwnCertificate(tx)
+		if err == nil {
+			link.Addresses = own.RelayList().Addresses
+			link.Token, err = c.ensureInvitation(tx, groupID)
 		}
-		link.Addresses, link.Token = own.RelayList().Addresses, strings.ToLower(rand.Text())
-		if index := slices.IndexFunc(invitations, func(entry store.Invitation) bool { return entry.Group == groupID }); index >= 0 {
-			link.Token = invitations[index].Token
-		}
-		return tx.PutInvitation(store.Invitation{Group: groupID, Token: link.Token, Scope: c.formatInvitationScope(stored.State, groupID)})
+		return err
 	})
 	if err != nil {
 		return "", err
@@ -68,10 +63,31 @@ func (c *Service) GetInviteLink(groupID string) (string, error) {
 	return link.String(), nil
 }
 
+// ensureInvitation returns the token of the valid link to groupID, and writes only if there is none.
+func (c *Service) ensureInvitation(tx *store.Tx, groupID string) (token string, err error) {
+	stored, accountErr := records.LoadAccount(tx)
+	invitations, err := c.listInvitations(tx)
+	if err := cmp.Or(accountErr, err); err != nil {
+		return "", err
+	}
+	if index := slices.IndexFunc(invitations, func(entry store.Invitation) bool { return entry.Group == groupID }); index >= 0 {
+		return invitations[index].Token, nil
+	}
+	token = strings.ToLower(rand.Text())
+	return token, tx.PutInvitation(store.Invitation{Group: groupID, Token: token, Scope: c.formatInvitationScope(stored.State, groupID)})
+}
+
 // WithdrawInviteLink invalidates what GetInviteLink has returned for groupID on any device. The
 // revision is the time, so that it also exceeds one that this device has not seen.
 func (c *Service) WithdrawInviteLink(groupID string) error {
-	return c.Store.Update(context.Background(), func(tx *store.Tx) error { return c.withdrawInvitations(tx, groupID, c.Clock.Now().UnixMilli()) })
+	return c.Store.Update(context.Background(), func(tx *store.Tx) error {
+		if err := c.withdrawInvitations(tx, groupID, c.Clock.Now().UnixMilli()); err != nil {
+			return err
+		}
+		// With the replacement stored, the GetInviteLink that follows cannot fail on a full disk.
+		_, err := c.ensureInvitation(tx, groupID)
+		return err
+	})
 }
 
 // Join accepts an invite link of Vostok or Delta Chat. The inviter becomes a contact, and the

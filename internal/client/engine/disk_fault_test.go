@@ -102,3 +102,13 @@ func TestMailThatDoesNotFitIsReportedAndNotDownloadedAgain(t *testing.T) {
 		t.Errorf("GetStatus has the problem %q and the error %v after the mail has arrived", status.Problem, err)
 	}
 }
+
+func TestLinkAfterAWithdrawalNeedsNoWrite(t *testing.T) {
+	_, alice, _ := startChat(t, 2)
+	earlier, err := alice.GetInviteLink("")
+	requireNoError(t, errors.Join(err, alice.WithdrawInviteLink("")))
+	full := alice.reopenAfterKill(func(operation machine.SQLiteOperation) bool { return operation == machine.SQLiteWrite })
+	if later, err := full.GetInviteLink(""); err != nil || later == earlier {
+		t.Errorf("GetInviteLink returned the earlier link, or the error %v", err)
+	}
+}
