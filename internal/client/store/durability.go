@@ -7,8 +7,6 @@ import (
 	"io"
 	"os"
 
-	"golang.org/x/sys/unix"
-
 	"example.org/vostok/internal/bytesize"
 )
 
@@ -61,11 +59,8 @@ func (s *Store) checkpointLog(mode string) (isComplete bool, err error) {
 
 // CheckFreeSpace returns an error that wraps ErrDatabase if the file system reports fewer than size free bytes.
 func (s *Store) CheckFreeSpace(size int64) error {
-	var usage unix.Statfs_t
-	if err := unix.Statfs(s.directory, &usage); err == nil && usage.Blocks > 0 {
-		if free := int64(usage.Bavail) * int64(usage.Bsize); free < size { //nolint:unconvert // The types differ between systems.
-			return fmt.Errorf("%w: the disk of %s has %s free, but needs %s", ErrDatabase, s.directory, bytesize.Format(free), bytesize.Format(size))
-		}
+	if free, isKnown := getFreeSpace(s.directory); isKnown && free < size {
+		return fmt.Errorf("%w: the disk of %s has %s free, but needs %s", ErrDatabase, s.directory, bytesize.Format(free), bytesize.Format(size))
 	}
 	return nil
 }
