@@ -59,6 +59,21 @@ const (
 	MessageStateFailed = chat.MessageStateFailed
 )
 
+// DeliveryState says what is known about the arrival of a submitted message.
+type DeliveryState = chat.DeliveryState
+
+// The values of DeliveryState.
+const (
+	// DeliveryUnconfirmed means that the relay of a recipient has not confirmed it, and that no problem is known.
+	DeliveryUnconfirmed = chat.DeliveryUnconfirmed
+	// DeliveryWaiting means that a problem keeps it from a recipient. Message.DeliveryReason says which.
+	DeliveryWaiting = chat.DeliveryWaiting
+	// DeliveryDelivered means that the relay of every recipient has stored it. It says nothing about reading.
+	DeliveryDelivered = chat.DeliveryDelivered
+	// DeliveryCancelled means that it was given up before any relay of a recipient had confirmed it.
+	DeliveryCancelled = chat.DeliveryCancelled
+)
+
 // Message is a chat message, incoming or outgoing.
 type Message = chat.Message
 
@@ -122,6 +137,12 @@ func (c *Client) SendDraft(ctx context.Context, draft Draft) (Message, error) {
 // returns the messages that it has saved, which stay queued.
 func (c *Client) SendDrafts(ctx context.Context, drafts []Draft) ([]Message, error) {
 	return c.device.SendDrafts(ctx, drafts)
+}
+
+// ConfirmDeliveries asks the relays about messages that were just submitted, for up to 4 seconds or until
+// none is in DeliveryUnconfirmed. It returns them in their present state. A relay that fails is no error.
+func (c *Client) ConfirmDeliveries(ctx context.Context, messages []Message) ([]Message, error) {
+	return c.device.ConfirmDeliveries(ctx, messages)
 }
 
 // QueueDraft is like SendDraft, but leaves the submission to Sync or Run.

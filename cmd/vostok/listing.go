@@ -136,7 +136,7 @@ func (app *application) formatPage(printer messagePrinter, page client.MessageQu
 // writeMessageJSON writes what encodeJSON would, without the line feed. For a
 // one-to-one message without files, it avoids reflection.
 func writeMessageJSON(output *bytes.Buffer, message *client.Message) error {
-	isCommon := message.Group == "" && message.Failure == "" && message.From != "" && len(message.Attachments) == 0 &&
+	isCommon := message.Group == "" && message.Failure == "" && message.DeliveryReason == "" && message.From != "" && len(message.Attachments) == 0 &&
 		message.ExpiresAt.IsZero() && message.Quote == "" && !message.IsForwarded && !message.IsEdited && !message.IsFromNonMember && len(message.Reactions) == 0
 	if !isCommon || !hasJSONYear(message.SentAt) || !hasJSONYear(message.StoredAt) {
 		return writeJSONValue(output, message)
@@ -159,6 +159,9 @@ func writeMessageJSON(output *bytes.Buffer, message *client.Message) error {
 	writeString(`,"from":`, message.From.String())
 	writeString(`,"text":`, message.Text)
 	writeString(`,"state":`, string(message.State))
+	if message.Delivery != "" {
+		writeString(`,"delivery":`, string(message.Delivery))
+	}
 	output.Write(message.SentAt.AppendFormat(append(output.AvailableBuffer(), `,"sent_at":"`...), time.RFC3339Nano))
 	output.Write(message.StoredAt.AppendFormat(append(output.AvailableBuffer(), `","stored_at":"`...), time.RFC3339Nano))
 	output.WriteString(`"}`)

@@ -39,7 +39,7 @@ func TestMessageJSONEqualsTheStandardEncoding(t *testing.T) {
 		if rapid.Bool().Draw(t, "is common") {
 			message.Group, message.Failure, message.Attachments = "", "", nil
 			message.ExpiresAt, message.Quote, message.IsForwarded, message.IsEdited, message.Reactions = time.Time{}, "", false, false, nil
-			message.IsFromNonMember = false
+			message.IsFromNonMember, message.DeliveryReason = false, ""
 		}
 		var actual, expected bytes.Buffer
 		if err := errors.Join(writeMessageJSON(&actual, &message), encodeJSON(&expected, message)); err != nil {

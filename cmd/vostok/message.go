@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -158,8 +159,8 @@ func (p messagePrinter) printMessage(w io.Writer, message client.Message) {
 	default:
 		label = p.getContactName(message.Contact)
 	}
-	if message.State == client.MessageStateQueued || message.State == client.MessageStateFailed {
-		label += " (" + string(message.State) + ")"
+	if message.Outgoing {
+		label += " (" + cmp.Or(string(message.Delivery), string(message.State)) + ")"
 	}
 	if p.showsIDs {
 		fmt.Fprintf(w, "#%d  ", message.ID)

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/terminal"
 )
 
 func newSendCommand(app *application) *cobra.Command {
@@ -57,6 +58,9 @@ func newDraftCommand(app *application, chatArgument string, findChat func(*clien
 			if errors.Is(err, client.ErrContactBlocked) {
 				return addHint(err, "run 'vostok contact unblock %s' first", draft.Contact)
 			}
+			if err == nil && !app.jsonOutput { // A script can ask later, and should not have to wait.
+				messages, err = device.ConfirmDeliveries(command.Context(), messages)
+			}
 			for _, message := range messages {
 				err = errors.Join(err, app.printSendResult(message, chatName))
 			}
@@ -102,10 +106,16 @@ func (app *application) printSendResult(message client.Message, chatName string)
 		return fmt.Errorf("send to %s: %s", chatName, message.Failure)
 	}
 	return app.printResult(message, func(w io.Writer) {
-		if message.State == client.MessageStateQueued {
+		switch {
+		case message.State == client.MessageStateQueued:
 			fmt.Fprintln(w, "Saved, but your relay has not accepted it yet. 'vostok sync' or 'vostok run' will send it.")
-		} else {
-			fmt.Fprintf(w, "Sent to %s.\n", chatName)
+		case message.Delivery == client.DeliveryDelivered:
+			fmt.Fprintf(w, "Sent to %s, and stored by their relay.\n", chatName)
+		case message.Delivery == client.DeliveryWaiting:
+			fmt.Fprintf(w, "Your relay has accepted it, but it is waiting: %s\n'vostok sync' and 'vostok run' keep trying, and 'vostok status' shows who lacks it.\n",
+				terminal.EscapeLine(message.DeliveryReason))
+		default:
+			fmt.Fprintf(w, "Sent to %s, but not confirmed by their relay yet.\n", chatName)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package tui
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -25,6 +26,9 @@ func GetShownTime(message client.Message) time.Time {
 // ListNotes returns a line for each property of message besides its text and files. The lines
 // may hold control characters.
 func ListNotes(message client.Message, getName func(client.Fingerprint) string) (notes []string) {
+	if reason := cmp.Or(message.Failure, message.DeliveryReason); reason != "" {
+		notes = append(notes, "not delivered: "+reason)
+	}
 	if message.IsFromNonMember {
 		notes = append(notes, "the sender was not a member of the group")
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -40,7 +41,7 @@ func TestLinkingSurvivesCrashes(t *testing.T) {
 	phone.query(new(any), "send", "Robert", "from the phone")
 	alice.query(new(any), "sync")
 	output, err := alice.run(nil, "history", "Robert")
-	if err != nil || strings.Count(string(output), "you to Robert: from the phone") != 1 {
+	if err != nil || len(regexp.MustCompile(`you to Robert \((delivered|unconfirmed)\): from the phone`).FindAll(output, -1)) != 1 {
 		t.Errorf("history printed %q, error %v", output, err)
 	}
 

@@ -210,8 +210,8 @@ func TestDeviceThatSyncsDailyNoticesADeath(t *testing.T) {
 }
 
 func TestChatThatTheCommonRelayLostIsSentAgain(t *testing.T) {
-	// An empty relay refuses both messages once, because their recipient has not logged in yet.
-	for fault, expectedSubmissionCount := range map[string]int{"restore one": 3, "rollback one": 3, "erase one": 6} {
+	// An empty relay has lost both messages.
+	for fault, expectedSubmissionCount := range map[string]int{"restore one": 3, "rollback one": 3, "erase one": 4} {
 		t.Run(fault, func(t *testing.T) {
 			simulate(t, "user alice one\nuser bob one offline\ncontacts alice bob", func(r *run) {
 				r.runSteps("send alice bob", "10s", "backup one", "send alice bob", "1m", fault, "5m", "sync bob", "20m", "sync bob")

@@ -4,6 +4,8 @@ import "testing"
 
 func TestFailingTargetOfOneMoverReopensOnlyTheirChat(t *testing.T) {
 	const users = "relay small chat_quota=100000\nuser alice one offline\nuser bob two offline\nuser carol two offline\ncontacts alice bob\ncontacts alice carol"
+	// The small mailbox has room for the first of carol's messages.
+	resendCounts := map[string]int{"dead": 2, "full": 1}
 	for fault, steps := range map[string][]string{
 		"dead": {"move carol four stay=0s", "kill four for=3h"}, "full": {"move carol small stay=0s"},
 	} {
@@ -12,7 +14,7 @@ func TestFailingTargetOfOneMoverReopensOnlyTheirChat(t *testing.T) {
 				r.runSteps("send alice bob", "send alice bob", "send alice bob", "notice two in=2h suggest=three")
 				r.runSteps(append(steps, "send alice carol size=30000", "send alice carol size=30000 stay=1m", "2m", "move bob three stay=0s", "1h")...)
 				r.runSteps("close two", "kill one for=1m", "2m", "sync alice stay=30m", "40m")
-				r.checkSubmissionCount("alice.0", 5+2)
+				r.checkSubmissionCount("alice.0", 5+resendCounts[fault])
 				r.runSteps("3h", "sync bob", "sync carol", "20m", "sync carol", "20m", "sync carol")
 				r.checkReceivedCount("bob", 3)
 				r.checkReceivedCount("carol", 2)
@@ -54,7 +56,6 @@ func TestFetchedChatIsNotSentAgainAfterACleanShutdown(t *testing.T) {
 		"earlier restore of the new relay": {offlineRecipient, []string{"backup three", "5m", "restore three", "5m", notice, "move bob three", "1h", "close two"}},
 		"both users move":                  {"user alice two\nuser bob two\ncontacts alice bob", []string{notice, "move bob three", "20m", "move alice four", "30m", "close two"}},
 		"later change of the list":         {offlinePair, []string{notice, "move bob three", "30m", "close two", "add bob four", "20m", "sync alice stay=30m"}},
-		"no forwarding":                    {offlineRecipient, []string{notice, "move bob three no_forward", "30m", "close two"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, test.users, func(r *run) {
@@ -64,6 +65,15 @@ func TestFetchedChatIsNotSentAgainAfterACleanShutdown(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The new relay must learn no earlier ID, because the old one could query for it.
+func TestFetchedChatIsSentOnceMoreAfterAHiddenMove(t *testing.T) {
+	simulate(t, offlineRecipient, func(r *run) {
+		r.runSteps("send alice bob stay=1m", "1m", "sync bob", "notice two in=2h suggest=three", "move bob three no_forward", "30m", "close two", "40m", "sync bob")
+		r.checkSubmissionCount("alice.0", 2)
+		r.checkReceivedCount("bob", 1)
+	})
 }
 
 func TestSenderWhoLearnsOfTheDeliveryAfterACleanShutdownSendsNothingAgain(t *testing.T) {

@@ -10,7 +10,7 @@ func TestSiblingNoticesAnEarlyRollbackAfterTheDeathOfItsRelay(t *testing.T) {
 	})
 }
 
-func TestDeathOfTheOwnRelayRepeatsOnlyChatFromAnOutage(t *testing.T) {
+func TestDeathOfTheOwnRelayRepeatsNoStoredChat(t *testing.T) {
 	for _, fault := range []string{"kill", "power_loss"} {
 		t.Run(fault, func(t *testing.T) {
 			simulate(t, senderWithASibling, func(r *run) {
@@ -18,7 +18,7 @@ func TestDeathOfTheOwnRelayRepeatsOnlyChatFromAnOutage(t *testing.T) {
 				r.checkSubmissionCount("alice.1", 0)
 				r.runSteps("destroy one", "move alice.1 three now", "40m")
 				r.checkSubmissionCount("alice.0", 4)
-				r.checkSubmissionCount("alice.1", 1)
+				r.checkSubmissionCount("alice.1", 0)
 			})
 		})
 	}

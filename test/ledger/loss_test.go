@@ -89,7 +89,7 @@ func TestDeathAfter30DaysReopensNothing(t *testing.T) {
 func TestSiblingKeepsADeferredMessagePending(t *testing.T) {
 	simulate(t, "relay small chat_quota=100000\nuser alice one devices=2\nuser bob small offline\ncontacts alice bob", func(r *run) {
 		r.runSteps("add alice three", "1m", "send alice.0 bob size=30000", "1m", "send alice.0 bob size=30000", "destroy alice.0", "40m")
-		r.checkSubmissionCount("alice.1", 1)
+		r.checkSubmissionCount("alice.1", 0)
 		r.runSteps("destroy three", "sync bob", "30m", "sync bob")
 		r.checkReceivedCount("bob", 2)
 	})

@@ -24,7 +24,7 @@ func loadEarlyEdits(tx *store.Tx) (earlyEdits, error) {
 
 // recordEarlyEdit is called for an edit of the user's message with the ID target.
 func (c *Service) recordEarlyEdit(tx *store.Tx, target int64) error {
-	open, err := tx.ListOpenRecipients(target)
+	open, err := tx.ListUnconfirmedRecipients(target)
 	if err != nil {
 		return err
 	}
@@ -63,12 +63,12 @@ func (c *Service) RepeatEarlyEdits(ctx context.Context) error {
 		for _, target := range slices.Sorted(maps.Keys(edits)) {
 			var confirmed []profile.Fingerprint
 			for _, recipient := range edits[target] {
-				switch state, err := tx.GetDeliveryState(store.DeliveryKey{Message: target, Contact: recipient}); {
+				switch delivery, found, err := tx.GetDelivery(store.DeliveryKey{Message: target, Contact: recipient}); {
 				case err != nil:
 					return err
-				case state == ledger.StateDelivered:
+				case !found || delivery.State == ledger.StateDelivered || delivery.State == ledger.StateClosed:
 					confirmed = append(confirmed, recipient)
-				case state == ledger.StatePending || state == ledger.StateRefused:
+				case delivery.IsOpen():
 					remaining[target] = append(remaining[target], recipient)
 				}
 			}

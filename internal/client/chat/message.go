@@ -53,6 +53,10 @@ type Message struct {
 	State       MessageState `json:"state"`
 	// Failure is the reason for MessageStateFailed.
 	Failure string `json:"failure,omitempty"`
+	// Delivery is set in MessageStateSubmitted, except in events. DeliveryReason is the
+	// reason for DeliveryWaiting, and may quote another relay.
+	Delivery       DeliveryState `json:"delivery,omitempty"`
+	DeliveryReason string        `json:"delivery_reason,omitempty"`
 	// SentAt is by the sender's clock, StoredAt by this device's.
 	SentAt   time.Time `json:"sent_at"`
 	StoredAt time.Time `json:"stored_at"`
@@ -143,10 +147,14 @@ func (c *Service) ListMessages(query MessageQuery) ([]Message, error) {
 		SenderOrder: query.SenderOrder, Search: query.Search, Now: c.Clock.Now(),
 	}
 	err := c.Store.View(context.Background(), func(tx *store.Tx) error {
-		return tx.ScanMessages(filter, func(row store.Message) error {
+		err := tx.ScanMessages(filter, func(row store.Message) error {
 			messages = append(messages, NewMessage(row))
 			return nil
 		})
+		if err != nil {
+			return err
+		}
+		return addDeliveryStates(tx, messages)
 	})
 	if err != nil {
 		return nil, err
@@ -159,8 +167,15 @@ func (c *Service) ListMessages(query MessageQuery) ([]Message, error) {
 
 // GetMessage returns the message with the given ID, or ErrMessageNotFound.
 func (c *Service) GetMessage(id int64) (Message, error) {
-	row, err := profile.Read(c.Profile, func(tx *store.Tx) (store.Message, error) { return c.requireMessage(tx, id) })
-	return NewMessage(row), err
+	return profile.Read(c.Profile, func(tx *store.Tx) (Message, error) {
+		row, err := c.requireMessage(tx, id)
+		if err != nil {
+			return Message{}, err
+		}
+		messages := []Message{NewMessage(row)}
+		err = addDeliveryStates(tx, messages)
+		return messages[0], err
+	})
 }
 
 // requireMessage finds only a message that the user sees.

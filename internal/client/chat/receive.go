@@ -11,6 +11,7 @@ import (
 
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/group"
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
@@ -298,12 +299,12 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 		return row, err
 	}
 	for _, recipient := range unsent {
-		if err := tx.AdoptDelivery(store.DeliveryKey{Message: row.ID, Contact: recipient}); err != nil {
+		if err := tx.PutDelivery(store.Delivery{DeliveryKey: store.DeliveryKey{Message: row.ID, Contact: recipient}, Delivery: ledger.Delivery{IsUnsent: true}}); err != nil {
 			return row, err
 		}
 	}
 	recipients = slices.DeleteFunc(recipients, func(recipient profile.Fingerprint) bool { return slices.Contains(unsent, recipient) })
-	return row, c.Hooks.AdoptMessage(tx, row, recipients, firstAddresses, incoming.ArrivedAt)
+	return row, c.Hooks.AdoptMessage(tx, row, recipients, firstAddresses, received.Headers[HeaderDeliveryIDs] != "")
 }
 
 // readFirstAddresses returns the start of the relay list that a sibling has used for each recipient of
@@ -339,3 +340,6 @@ const HeaderContactSync = "vostok-contact-sync"
 
 // HeaderRecipient holds the fingerprint of a one-to-one message's recipient.
 const HeaderRecipient = "vostok-recipient"
+
+// HeaderDeliveryIDs marks a message that was submitted with delivery IDs, if the sender's relay takes them.
+const HeaderDeliveryIDs = "vostok-delivery-ids"

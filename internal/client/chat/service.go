@@ -3,7 +3,6 @@ package chat
 
 import (
 	"context"
-	"time"
 
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
@@ -34,6 +33,6 @@ type Hooks struct {
 	IsListHiddenFromSender func(tx *store.Tx, message *pgpmime.Received) (bool, error)
 	// AdoptMessage, if not nil, is called for a new message that another of the
 	// user's devices has sent.
-	AdoptMessage     func(tx *store.Tx, row store.Message, recipients []profile.Fingerprint, firstAddresses map[profile.Fingerprint]profile.Address, arrivedAt time.Time) error
+	AdoptMessage     func(tx *store.Tx, row store.Message, recipients []profile.Fingerprint, firstAddresses map[profile.Fingerprint]profile.Address, hasIDs bool) error
 	ApplyContactSync func(tx *store.Tx, incoming *IncomingMail) error
 }

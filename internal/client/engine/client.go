@@ -51,6 +51,8 @@ type Client struct {
 	hasIncident atomic.Bool
 	// unstoredSizes has the size of the unstoredMail of each address.
 	unstoredSizes sync.Map
+	// needsSurvey is set by each new connection, because the relay may have been restored.
+	needsSurvey atomic.Bool
 	// refreshedAt is the real time at which the last refresh that read a mailbox ended.
 	refreshedAt atomic.Pointer[time.Time]
 	// clockCheckedAt is the last measurement of checkExpiryClock.
@@ -69,7 +71,6 @@ func newClient(options profile.Options) *Client {
 	c.Devices = &devices.Service{Profile: c.Profile, Records: c.Records, Moves: c.Moves}
 	c.Lookups = &locate.Service{Profile: c.Profile, Records: c.Records, Contacts: c.Contacts, ListUnreached: c.listUnreached}
 	c.Siblings = &siblings.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat, Outgoing: c.Outgoing}
-	c.Outgoing.Hooks = outgoing.Hooks{ReadBeforeSending: c.readBeforeSending, HandleRestore: c.handleRestore, HandleIncident: c.handleIncident}
 	c.Contacts.Hooks = contacts.Hooks{
 		QueueContactChanges: c.Outgoing.QueueContactChanges,
 	}

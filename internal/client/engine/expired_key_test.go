@@ -11,7 +11,6 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/vcard"
-	"example.org/vostok/internal/knownissue"
 )
 
 func (d *testDevice) importEntity(entity *openpgp.Entity, owner address.Address) {
@@ -55,7 +54,9 @@ func TestGroupMessageIsSentOnceAnExpiredKeyIsRenewed(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSiblingAssumesDeliveryToAMemberWithAnExpiredKey(t *testing.T) {
+func TestSiblingSendsAGroupMessageOnceAnExpiredKeyIsRenewed(t *testing.T) {
 	count := countMailAfterKeyRenewal(t, true)
-	knownissue.ExpectFailure(t, count == 1, "the member has %d mails, expected 1", count)
+	if count != 1 {
+		t.Errorf("the member has %d mails, expected 1", count)
+	}
 }

@@ -19,22 +19,20 @@ import (
 var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
 
 // follower does the work of Run on one mailbox: it stores mail as it arrives,
-// acknowledges it, and monitors the mail that went out through the address.
+// and acknowledges it.
 type follower struct {
 	client  *Client
 	mailbox store.Mailbox
 	stop    context.CancelFunc
 
-	acknowledger, monitor *profile.Task
+	acknowledger, drainRepeater *profile.Task
 	// lastFetch is the only task of a closing mailbox.
 	lastFetch *profile.Task
 
 	// isDraining can change while the connection lasts. mailbox.Draining is not set.
 	isDraining atomic.Bool
 	// isOnline is true while a connection that has read the mailbox to its end lasts.
-	isOnline atomic.Bool
-	// needsSurvey is set by a new connection, because the relay may have been restored.
-	needsSurvey        atomic.Bool
+	isOnline           atomic.Bool
 	unacknowledgedSize atomic.Int64
 	// isScheduled is true while the acknowledger is going to run within
 	// acknowledgementInterval anyway, so that new mail need not wake it.
@@ -85,19 +83,11 @@ func (c *Client) startFollower(ctx context.Context, mailbox store.Mailbox, worke
 		f.lastFetch.Wake()
 		return f
 	}
-	monitor := c.Outgoing.NewMonitor(mailbox)
-	f.monitor = startTask("ask for progress", func(ctx context.Context) (time.Time, error) {
-		// The fetch comes first: it records a failure, and its connection is reused.
-		if !f.isOnline.Load() {
+	f.drainRepeater = startTask("repeat drain", func(ctx context.Context) (time.Time, error) {
+		if !f.isOnline.Load() || !f.isDraining.Load() {
 			return time.Time{}, nil
 		}
-		isNewConnection := f.needsSurvey.Swap(false)
-		if isNewConnection && f.isDraining.Load() {
-			if err := c.repeatDrain(ctx, mailbox.Address); err != nil {
-				return time.Time{}, err
-			}
-		}
-		return monitor.Reconcile(ctx, isNewConnection)
+		return time.Time{}, c.repeatDrain(ctx, mailbox.Address)
 	})
 	f.acknowledger = startTask("acknowledge mail", f.acknowledgeMail)
 	c.followers.Store(mailbox.Address, f)
@@ -130,9 +120,6 @@ func (f *follower) wake(topics store.Topics) {
 			f.lastFetch.Wake()
 		}
 		return
-	}
-	if topics&store.TopicProgress != 0 {
-		f.monitor.Wake()
 	}
 	// The devices to link may have changed.
 	if topics&store.TopicOther != 0 {
@@ -269,12 +256,11 @@ func (f *follower) goOnline(ctx context.Context) error {
 		return err
 	}
 	c.readAccountRecord(ctx)
-	f.needsSurvey.Store(true)
 	f.isOnline.Store(true)
 	c.followedMailboxes.Store(f.mailbox.Address, f)
 	f.firstFetch.Swap(newFetchRound()).setResult(nil)
-	f.monitor.Wake()
+	f.drainRepeater.Wake()
 	f.acknowledger.Wake()
 	c.Emit(profile.MailboxOnline{Mailbox: f.mailbox.Address})
-	return nil
+	return c.requestSurvey(ctx)
 }

@@ -46,7 +46,7 @@ func TestSiblingAdoptsOnlyTheRecipientsAtWriting(t *testing.T) {
 	requireNoError(t, laptop.Unblock(carol.Fingerprint()))
 	laptop.requireGroup(laptop.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 	syncInTurn(phone)
-	deliveries, err := profile.Read(phone.Profile, func(tx *store.Tx) ([]store.DeliveryKey, error) {
+	deliveries, err := profile.Read(phone.Profile, func(tx *store.Tx) ([]store.Delivery, error) {
 		row, _, _ := tx.FindOutgoingMessage(message.MessageID)
 		return tx.ListDeliveries(row.ID, false)
 	})

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
@@ -65,6 +66,11 @@ func (c *Client) inspectRelays(ctx, requestCtx context.Context) (inspection, err
 			isFull[index], failures[index] = c.inspectRelay(requestCtx, mailbox)
 		})
 	}
+	requests.Go(func() {
+		// Its failure is that of the relays, which the other requests report.
+		_, err := c.surveyDeliveries(requestCtx, true)
+		c.LogFailure(requestCtx, "query deliveries", err)
+	})
 	requests.Wait()
 
 	result := inspection{drainFailures: make(map[profile.Address]error)}
@@ -92,7 +98,8 @@ func (c *Client) inspectRelay(ctx context.Context, mailbox store.Mailbox) (isMai
 	var loginErr error
 	isMailboxFull, err = hedge.Do(ctx, statusRequestTimeout/2, []bool{true, false}, func(ctx context.Context, usesAPI bool) (bool, error) {
 		if usesAPI {
-			return c.Outgoing.NewMonitor(mailbox).Inspect(ctx)
+			report, err := c.API.QueryDeliveries(ctx, profile.GetCredentials(mailbox), api.DeliveryRequest{IncludesMailbox: true})
+			return report.IsMailboxFull, err
 		}
 		var session *fetch.Session
 		if session, loginErr = fetch.Dial(ctx, c.Network, mailbox.Address, mailbox.Password); loginErr == nil {
@@ -135,7 +142,7 @@ func listPendingContacts(tx *store.Tx, view announce.View) (pending []PendingCon
 			byContact[contact.Fingerprint], hasFailure[contact.Fingerprint] = PendingContact{UpdateReason: explainUpdate(contact, view)}, contact.Reason != ""
 		}
 	}
-	open, err := tx.ListOpenDeliveries(false)
+	open, err := tx.ListUnconfirmedDeliveries(false)
 	if err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 	"example.org/vostok/internal/client/drains"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/fetchedids"
-	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
@@ -110,11 +109,10 @@ func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
 	delete(stored.Progress.Locators, owner.Domain())
 	drains.ReopenOrders(&stored.Account)
 	return errors.Join(c.Records.SaveAccount(tx, stored), tx.SetDeviceLinks(owner, nil), tx.SetAcknowledgedCursor(owner, store.Cursor{}, time.Time{}),
-		c.Outgoing.HandleRestore(tx, owner), c.Siblings.RequestComparison(tx))
+		c.Siblings.RequestComparison(tx))
 }
 
-// syncMailbox stores the new mail of mailbox, asks for the progress of the mail that
-// went through it, and acknowledges.
+// syncMailbox stores the new mail of mailbox, and acknowledges it.
 func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open mailboxOpener) error {
 	if mailbox.Closing {
 		_, err := c.syncClosingMailbox(ctx, mailbox, open)
@@ -131,7 +129,7 @@ func (c *Client) syncMailbox(ctx context.Context, mailbox store.Mailbox, open ma
 // reportFetch makes the requests that follow the fetch of reader.
 func (c *Client) reportFetch(ctx context.Context, mailbox store.Mailbox, reader *mailboxReader) error {
 	c.LogFailure(ctx, "ask for the shutdown notice", c.recoverNotice(ctx, mailbox.Address))
-	err := errors.Join(c.repeatDrain(ctx, mailbox.Address), c.Outgoing.NewMonitor(mailbox).Survey(ctx))
+	err := errors.Join(c.repeatDrain(ctx, mailbox.Address), c.RecordRelayResult(ctx, mailbox.Address, nil))
 	if err == nil {
 		_, err = c.acknowledgeMail(reader.PinRequests(ctx), mailbox, 0)
 	}
@@ -227,9 +225,6 @@ func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, int
 	}
 	crashpoint.Reach("client.fetch.after-acknowledge")
 	return now.Add(presenceInterval), c.Store.Update(ctx, func(tx *store.Tx) error {
-		if err := tx.DeleteOldDeliveries(now.Add(-2 * ledger.ReopenWindow)); err != nil {
-			return err
-		}
 		return tx.SetAcknowledgedCursor(mailbox.Address, progress.Stored, now)
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/knownissue"
 )
 
 func (d *testDevice) addMemberWithoutKey(groupID string, member *testDevice) {
@@ -41,7 +40,7 @@ func TestSiblingSendsToAMemberWhoseKeyTheSenderLacked(t *testing.T) {
 }
 
 // The test submits what remains of a first submission after a `vostok-lagging` reply for Carol's relay.
-func TestKnownIssueSiblingAssumesDeliveryToADeferredMember(t *testing.T) {
+func TestSiblingSendsToAMemberWhomTheRelayHasDeferred(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
 	phone := alice.linkSibling()
 	syncInTurn(phone, alice)
@@ -54,6 +53,7 @@ func TestKnownIssueSiblingAssumesDeliveryToADeferredMember(t *testing.T) {
 		requireNoError(t, err)
 		content, err := alice.Compose(tx, row, false)
 		requireNoError(t, err)
+		content.Headers[chat.HeaderDeliveryIDs] = "1"
 		return alice.Outgoing.NewMail(tx, content)
 	})
 	requireNoError(t, err)
@@ -62,9 +62,13 @@ func TestKnownIssueSiblingAssumesDeliveryToADeferredMember(t *testing.T) {
 	}
 	_, _, err = alice.Outgoing.SubmitMail(t.Context(), mail)
 	requireNoError(t, err)
-	syncInTurn(phone, phone, carol)
+	syncInTurn(phone, phone)
+	alice.relays.WaitUntilSettled()
+	syncInTurn(carol)
 	phone.expectTexts("1", "2")
-	knownissue.ExpectFailure(t, slices.Contains(carol.listInbox(), "2"), "the sibling has not sent the message to the deferred member")
+	if !slices.Contains(carol.listInbox(), "2") {
+		t.Error("the sibling has not sent the message to the deferred member")
+	}
 }
 
 func TestSiblingSendsNoExpiredMessageToAMemberWhoseKeyTheSenderLacked(t *testing.T) {

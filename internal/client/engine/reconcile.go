@@ -101,10 +101,8 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		return func(ctx context.Context) (time.Time, error) { return reconcile(ctx, false) }
 	}
 	return []step{
-		{"submit messages", store.TopicOutgoing, func(ctx context.Context) (time.Time, error) {
-			next, err := c.Outgoing.Reconcile(ctx)
-			return next, errors.Join(err, c.Chat.RepeatEarlyEdits(ctx))
-		}},
+		{"submit messages", store.TopicOutgoing, c.submitMessages},
+		{"query deliveries", store.TopicQuery, c.newQueryScheduler().reconcile},
 		{"announce relay change", store.TopicOther | store.TopicContact, func(ctx context.Context) (time.Time, error) {
 			if err := c.readBeforeUpload(ctx); err != nil {
 				return time.Time{}, err

@@ -70,7 +70,7 @@ func TestQueueIsSubmittedOnlyAfterTheWaitingMailIsRead(t *testing.T) {
 	for name, submitQueue := range map[string]func(*testDevice){
 		"at the start of Run": (*testDevice).startRun,
 		"before Run has reconnected": func(d *testDevice) {
-			_, err := d.Outgoing.Reconcile(d.t.Context())
+			_, err := d.submitMessages(d.t.Context())
 			requireNoError(d.t, err)
 		},
 	} {
@@ -96,8 +96,8 @@ func TestRunOfARemovedDeviceSubmitsNothing(t *testing.T) {
 	requireNoError(t, err)
 	_, err = phone.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	requireNoError(t, err)
-	if _, err := phone.Outgoing.Reconcile(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
-		t.Errorf("Reconcile returned %v, expected ErrDeviceRemoved", err)
+	if _, err := phone.submitMessages(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
+		t.Errorf("submitMessages returned %v, expected ErrDeviceRemoved", err)
 	}
 	bob.syncAndExpectInbox()
 }

@@ -13,7 +13,6 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay/relaytest"
@@ -58,8 +57,8 @@ func (d *testDevice) syncWhileReplaced() {
 	for range 4 {
 		relays.Clock().Jump(15 * time.Minute)
 		relays.WaitUntil("the other mail server has answered", func() bool {
-			report, err := relays.API().GetProgress(t.Context(), observer, api.ProgressRequest{Domains: []string{domain}})
-			return err == nil && report.Destinations[domain].IsConnected
+			report, err := relays.API().QueryDeliveries(t.Context(), observer, api.DeliveryRequest{Domains: map[string]api.Epoch{domain: 0}})
+			return err == nil && report.Domains[domain].State == api.DomainForeign
 		})
 		syncDevices(d)
 	}
@@ -113,20 +112,26 @@ func TestChatIsSentAgainIfAnotherServerReplacesTheCommonRelay(t *testing.T) {
 	}
 }
 
-func TestKnownIssueSiblingMissesTheReplacementOfARelay(t *testing.T) {
-	knownissue.ExpectFailure(t, replacement{returnsOnSibling: true}.isChatRepeated(t), "the chat that died with the relay has not arrived")
+func TestSiblingNoticesTheReplacementOfARelay(t *testing.T) {
+	if !(replacement{returnsOnSibling: true}).isChatRepeated(t) {
+		t.Error("the chat that died with the relay has not arrived")
+	}
 }
 
-func TestKnownIssueLateSenderMissesTheReplacementOfARelay(t *testing.T) {
+func TestLateSenderNoticesTheReplacementOfARelay(t *testing.T) {
 	isRepeated := replacement{senderRelayIndex: 2, absence: 40 * 24 * time.Hour}.isChatRepeated(t)
-	knownissue.ExpectFailure(t, isRepeated, "the chat that died with the relay has not arrived")
+	if !isRepeated {
+		t.Error("the chat that died with the relay has not arrived")
+	}
 }
 
-func TestKnownIssueForgottenAddressHidesTheReplacementOfARelay(t *testing.T) {
-	knownissue.ExpectFailure(t, replacement{forgetsAddress: true}.isChatRepeated(t), "the chat that died with the relay has not arrived")
+func TestReplacementOfARelayIsNoticedAfterItsAddressIsForgotten(t *testing.T) {
+	if !(replacement{forgetsAddress: true}).isChatRepeated(t) {
+		t.Error("the chat that died with the relay has not arrived")
+	}
 }
 
-func TestKnownIssueServerThatAcceptsAllMailHidesAMove(t *testing.T) {
+func TestServerThatAcceptsAllMailHidesNoMove(t *testing.T) {
 	relays := startRelaysWithForeignServer(t, foreignSession{acceptsAll: true})
 	alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
 	alice.importDevice(bob)
@@ -137,10 +142,12 @@ func TestKnownIssueServerThatAcceptsAllMailHidesAMove(t *testing.T) {
 	alice.moveTo(2)
 	alice.syncWhileReplaced()
 	addresses := alice.listContactAddresses(bob)
-	knownissue.ExpectFailure(t, slices.Contains(addresses, bob.getFirstLogin().Address), "the sender still writes to %v", addresses)
+	if !slices.Contains(addresses, bob.getFirstLogin().Address) {
+		t.Errorf("the sender still writes to %v", addresses)
+	}
 }
 
-func TestKnownIssueAnotherServerFailsAMessageThatWasRead(t *testing.T) {
+func TestAnotherServerFailsNoMessageThatWasRead(t *testing.T) {
 	relays := startRelaysWithForeignServer(t, foreignSession{})
 	alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
 	alice.importDevice(bob)
@@ -152,5 +159,7 @@ func TestKnownIssueAnotherServerFailsAMessageThatWasRead(t *testing.T) {
 	alice.syncWhileReplaced()
 	messages, err := alice.ListMessages(chat.MessageQuery{})
 	requireNoError(t, err)
-	knownissue.ExpectFailure(t, messages[0].State == chat.MessageStateSubmitted, "the message is %s", messages[0].State)
+	if messages[0].State != chat.MessageStateSubmitted {
+		t.Errorf("the message is %s", messages[0].State)
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/hedge"
@@ -62,7 +63,14 @@ func (c *Client) Sync(ctx context.Context) error {
 	if _, err := pass.syncNewMailboxes(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(c.checkExpiryClock(ctx), c.Chat.AdmitJoiners(ctx, c.checkRemoval), c.Outgoing.Review(ctx), c.Chat.RepeatEarlyEdits(ctx)); err != nil {
+	if err := errors.Join(c.checkExpiryClock(ctx), c.Chat.AdmitJoiners(ctx, c.checkRemoval), c.Outgoing.Review(ctx)); err != nil {
+		return err
+	}
+	var queryErr error
+	if pass.hasReadCurrentMailbox() {
+		_, queryErr = c.surveyDeliveries(ctx, true)
+	}
+	if err := errors.Join(c.DropRelayFailure(ctx, "query deliveries", queryErr), c.Chat.RepeatEarlyEdits(ctx)); err != nil {
 		return err
 	}
 	if err := c.checkRemovalBeforeSubmission(ctx); err != nil {
@@ -78,6 +86,11 @@ func (c *Client) Sync(ctx context.Context) error {
 	linkErr := c.Devices.CheckDeviceLinked(ctx) // It may request a comparison.
 	_, siblingErr := c.Siblings.Reconcile(ctx)
 	reconcileErr = errors.Join(reconcileErr, c.DropRelayFailure(ctx, "compare with siblings", siblingErr))
+	// The lookups may have found new addresses.
+	if hasNewMailbox := len(pass.errors) > fetchedCount; pass.hasReadCurrentMailbox() && (queryErr == nil || hasNewMailbox) {
+		_, queryErr = c.Outgoing.QueryDeliveries(ctx, outgoing.QueryOptions{IsSurvey: hasNewMailbox})
+		reconcileErr = errors.Join(reconcileErr, c.DropRelayFailure(ctx, "query deliveries", queryErr))
+	}
 	// The steps above may have queued more, or found a relay that works.
 	if submitErr == nil || len(pass.errors) > fetchedCount {
 		submitErr = c.Outgoing.SubmitOutgoing(ctx)
@@ -143,6 +156,16 @@ func (p *fetchPass) syncNewMailboxes(ctx context.Context) ([]store.Mailbox, erro
 		}
 	}
 	return mailboxes, err
+}
+
+// hasReadCurrentMailbox reports whether a login to a current mailbox has succeeded.
+func (p *fetchPass) hasReadCurrentMailbox() bool {
+	select {
+	case <-p.connected:
+		return true
+	default:
+		return false
+	}
 }
 
 // openMailbox gives up on a straggler, and adds its relay to the skip list.

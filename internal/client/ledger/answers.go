@@ -17,10 +17,14 @@ const maxRetryAfter = 15 * time.Minute
 // applyAnswers is the part of the decision table that follows a query.
 func (d *decider) applyAnswers() {
 	now, digest := d.input.Now, d.computeDigest()
+	count := d.Query.Count
 	if d.Query.Digest != digest {
-		d.Query.Count = 0
+		count = 0
 	}
-	d.Query = Query{At: now, Count: d.Query.Count + 1, Digest: digest}
+	if count == 0 || !d.computeQueryTime().After(now) { // A forced query does not lengthen the backoff.
+		count++
+	}
+	d.Query = Query{At: now, Count: count, Digest: digest}
 	d.input.IsForced = false
 	switch evidence := d.findEvidence(); {
 	case d.hasStatus(api.DeliveryFetched):
@@ -39,11 +43,11 @@ func (d *decider) applyAnswers() {
 		}
 	case d.Receipt.Address == "" || d.hasVostokAnswer():
 		d.applyNegativeAnswers()
-	case slices.ContainsFunc(d.input.Facts.Relays, func(relay Relay) bool { return relay.IsCurrent && relay.IsFailing() }):
+	case d.input.Facts.HasFailingRoute():
 		d.scheduleQuery() // The failing relay may answer queries.
 	default:
 		// The user has only stock relays, so only a notification can void the receipt.
-		d.RecordReceipt(Receipt{Address: d.Receipt.Address}, now)
+		d.RecordHandover(d.Receipt.Address, now)
 		d.decideHandover()
 	}
 }
@@ -109,8 +113,12 @@ func (d *decider) applyNegativeAnswers() {
 		d.AbsentSince = d.input.Now
 	}
 	for _, listed := range d.input.Addresses {
-		if absentVia := routes[listed.Address]; len(absentVia) > 0 {
-			d.planResend(listed.Address, absentVia, routes)
+		to := listed.Address
+		if absentVia := routes[to]; len(absentVia) > 0 && (!d.mayBeForwarded(to, routes) || !d.computeForwardEnd().After(d.input.Now)) {
+			d.planResend(to, absentVia)
+		} else if answer := d.input.Answers[to][0]; d.isUntried(listed) && answer.Cause == api.CauseDomainDown && !d.mayBeForwarded(to, routes) {
+			// No other copy is left, and the user's relay delivers this one without the device.
+			d.planResend(to, []address.Address{answer.Via})
 		}
 	}
 	if len(d.Resend.To) == 0 {
@@ -140,7 +148,8 @@ func (d *decider) applyAddressAnswers(to address.Address) (absentVia []address.A
 		case answer.IsStock && hasVostokAnswer:
 		case answer.Status == api.DeliveryRetryAfter:
 			isWaiting, d.Query.RetryAfter = true, min(max(d.Query.RetryAfter, time.Duration(answer.RetryAfter), time.Second), maxRetryAfter)
-		case answer.IsStock, answer.Status == api.DeliveryAbsent, answer.Status == api.DeliveryHandedOver:
+		// The user's relay keeps trying a full mailbox, also while the device is offline.
+		case answer.IsStock, answer.Status == api.DeliveryAbsent, answer.Status == api.DeliveryHandedOver, answer.Cause == api.CauseMailboxFull:
 			absentVia = append(absentVia, answer.Via)
 		default:
 			// The queue of a relay that cannot reach the domain does not hold back one that can.
@@ -161,7 +170,7 @@ func (d *decider) applyAddressAnswers(to address.Address) (absentVia []address.A
 		if reason := d.explainWait(answer, target); reason != "" {
 			d.Reason = cmp.Or(d.Reason, fmt.Sprintf("%s: %s", to, reason))
 			if target.Address != "" {
-				d.editTarget(to, func(target *Target) { target.Problem = cmp.Or(target.Problem, ProblemDelayed) })
+				d.RecordProblem(to, false, reason)
 			}
 		}
 	}
@@ -175,8 +184,6 @@ func (d *decider) explainWait(answer Answer, target Target) string {
 		return reasonUnreachable
 	case answer.Cause == api.CauseForeignServer:
 		return "another mail server answers in place of the relay"
-	case answer.Cause == api.CauseMailboxFull:
-		return "the mailbox is full"
 	case answer.Reason != "":
 		return dsn.SanitizeText(answer.Reason)
 	case answer.Cause == api.CauseNoMailbox:
@@ -187,17 +194,26 @@ func (d *decider) explainWait(answer Answer, target Target) string {
 	return "waiting in the queue of " + answer.Via.Domain()
 }
 
-// planResend adds the address to, where the relays absentVia have found the delivery absent, to Resend if that is due.
-// routes has those relays for every such address.
-func (d *decider) planResend(to address.Address, absentVia []address.Address, routes map[address.Address][]address.Address) {
-	target, locations := d.getTarget(to), d.ListLocations()
-	mayBeForwarded := !slices.Contains(locations, to) && (len(locations) == 0 || slices.ContainsFunc(locations, func(location address.Address) bool {
+// isUntried reports whether no copy is known to have gone to listed.
+func (d *decider) isUntried(listed ListedAddress) bool {
+	return d.getTarget(listed.Address).Address == "" && d.Receipt.Address != listed.Address
+}
+
+// mayBeForwarded reports whether a copy for another address may still reach the address to, through
+// a drain or an upload of fetched IDs. routes has an entry for each address that lacks the delivery.
+func (d *decider) mayBeForwarded(to address.Address, routes map[address.Address][]address.Address) bool {
+	locations := d.ListLocations()
+	return !slices.Contains(locations, to) && (len(locations) == 0 && !d.IsUnsent || slices.ContainsFunc(locations, func(location address.Address) bool {
 		listed, _ := d.findListed(location)
 		hasProblem := d.Receipt.Address == "" && d.getTarget(location).Problem != ProblemNone
 		return !hasProblem && len(routes[location]) == 0 && !d.input.Domains.isUnreachable(listed)
 	}))
-	if target.Problem == ProblemTooLarge || target.Count >= MaxSubmissionCount ||
-		mayBeForwarded && d.computeForwardEnd().After(d.input.Now) || d.waitUntil(d.computeResendTime(target)) {
+}
+
+// planResend adds the address to, which lacks the delivery according to the relays absentVia, to Resend if that is due.
+func (d *decider) planResend(to address.Address, absentVia []address.Address) {
+	target := d.getTarget(to)
+	if target.Problem == ProblemTooLarge || target.Count >= MaxSubmissionCount || d.waitUntil(d.computeResendTime(target)) {
 		return
 	}
 	// The refusal may be that of the user's own relay, so their relays take turns.
@@ -205,9 +221,9 @@ func (d *decider) planResend(to address.Address, absentVia []address.Address, ro
 	if target.isRefused() {
 		via = absentVia[(slices.Index(absentVia, target.Via)+1)%len(absentVia)]
 	}
-	isLoss := slices.Contains(locations, to) && !target.isRefused()
-	d.Resend = Resend{To: append(d.Resend.To, to), Via: cmp.Or(d.Resend.Via, via), IsAfterLoss: d.Resend.IsAfterLoss || isLoss}
-	d.NeedsLookup = d.NeedsLookup || isLoss
+	d.Resend = Resend{To: append(d.Resend.To, to), Via: cmp.Or(d.Resend.Via, via)}
+	// A relay that has lost the delivery may have lost the recipient's drain too.
+	d.NeedsLookup = d.NeedsLookup || slices.Contains(d.ListLocations(), to) && !target.isRefused()
 }
 
 func (d *decider) computeForwardEnd() time.Time {

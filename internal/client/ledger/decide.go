@@ -22,12 +22,31 @@ const (
 	HandoverTimeout = 30 * day
 	// MaxSubmissionCount submissions to one address take about 30 days.
 	MaxSubmissionCount = 38
+	// ReportDelay is the time within which a stock relay reports (RFC 3464) on a message that it cannot deliver.
+	ReportDelay = 10 * time.Minute
+	// MaxChatReviewDelay exceeds the time from a decision on chat to its ReviewAt.
+	MaxChatReviewDelay = 60 * day
+
+	reasonUnreachable = "the relay is unreachable"
 )
 
-// The intervals between the rechecks of a valid receipt.
 var (
+	// RepeatBackoff spaces the submissions to an address that has refused, and lossBackoff those to any other.
+	RepeatBackoff = clock.Backoff{Initial: 5 * time.Minute, Max: day}
+	lossBackoff   = clock.Backoff{Initial: 5 * time.Second, Max: day}
+	// These space the rechecks of a valid receipt.
 	chatRecheckBackoff   = clock.Backoff{Initial: 14 * day, Max: 56 * day}
 	updateRecheckBackoff = clock.Backoff{Initial: 14 * day, Max: 112 * day}
+)
+
+// KeyState says whether mail can be encrypted to a recipient.
+type KeyState int
+
+// The values of KeyState.
+const (
+	KeyUsable KeyState = iota
+	KeyMissing
+	KeyUnusable
 )
 
 // Input is everything but the stored Delivery that a decision depends on.
@@ -181,25 +200,39 @@ func (d *decider) waitForRecheck() {
 
 func (d *decider) closeDelivery() { d.Delivery = Delivery{State: StateClosed} }
 
-// decideCancellation asks once about a delivery that shows as refused, which another device may have completed.
+// decideCancellation asks once about a refused delivery, which another device may have completed. The refusal stays as Reason.
 func (d *decider) decideCancellation() {
-	mayHaveArrived := d.State == StateRefused && !d.IsNew && len(d.input.Addresses) > 0
-	switch {
+	if d.State == StateCancelled {
+		return
+	}
+	refusal := d.findRefusal()
+	if d.State == StateRefused {
+		refusal = cmp.Or(refusal, d.Reason)
+	}
+	mayHaveArrived := refusal != "" && !d.IsNew && len(d.input.Addresses) > 0
+	switch d.Resend = (Resend{}); {
 	case d.Receipt.Address != "":
 		d.closeDelivery()
 	case mayHaveArrived && !d.hasAnswers():
 		d.NeedsQuery = true
 	case mayHaveArrived && d.findEvidence() != Receipt{}:
 		d.closeDelivery()
-	case d.State == StateRefused:
-		d.State, d.Resend = StateCancelled, Resend{}
-	case d.State != StateCancelled:
-		d.State, d.Reason, d.Resend = StateCancelled, ReasonCancelled, Resend{}
+	default:
+		d.State, d.Reason = StateCancelled, refusal
 	}
 }
 
-// ReasonCancelled is the Reason of a cancelled delivery, unless that was refused before.
-const ReasonCancelled = "the recipient is blocked or has left, or the message was deleted"
+// findRefusal returns "" unless every listed address has refused the delivery.
+func (d *decider) findRefusal() (refusal string) {
+	for _, listed := range d.input.Addresses {
+		target := d.getTarget(listed.Address)
+		if target.Refusal == "" {
+			return ""
+		}
+		refusal = cmp.Or(refusal, fmt.Sprintf("%s: %s", listed.Address, target.Refusal))
+	}
+	return refusal
+}
 
 // decideHandover looks the recipient up after HandoverTimeout, and closes a day later. A clock that was set back restarts the timer.
 func (d *decider) decideHandover() {
@@ -250,6 +283,13 @@ func (d *decider) computeDigest() uint32 {
 	return crc32.ChecksumIEEE(text) | 1
 }
 
+func (d *decider) computeQueryTime() time.Time {
+	if d.Query.Count == 0 {
+		return d.computeDueTime(d.Query.At, FirstQueryDelay)
+	}
+	return d.computeDueTime(d.Query.At, cmp.Or(d.Query.RetryAfter, Lookup{Count: d.Query.Count}.computeInterval()))
+}
+
 // scheduleQuery asks at once after a change of the facts, and otherwise with the backoff of lookups. While no
 // listed domain is reachable it asks at most once, because the state of the domains then gives the answer.
 func (d *decider) scheduleQuery() {
@@ -258,14 +298,11 @@ func (d *decider) scheduleQuery() {
 	} else if d.Query.Digest != digest {
 		d.Query = Query{Digest: digest}
 	}
-	interval := FirstQueryDelay
-	if d.Query.Count > 0 {
-		interval = cmp.Or(d.Query.RetryAfter, Lookup{Count: d.Query.Count}.computeInterval())
-	}
 	d.deriveState()
 	switch {
-	case !d.hasReachableAddress() && (d.isListed(d.Receipt.Address) || d.Query.Count > 0 && !d.Query.At.IsZero()):
-	case d.input.IsForced && d.Query.RetryAfter == 0 || !d.waitUntil(d.computeDueTime(d.Query.At, interval)):
+	case !d.hasReachableAddress() && !slices.ContainsFunc(d.input.Addresses, d.isUntried) &&
+		(d.isListed(d.Receipt.Address) || d.Query.Count > 0 && !d.Query.At.IsZero()):
+	case d.input.IsForced && d.Query.RetryAfter == 0 || !d.waitUntil(d.computeQueryTime()):
 		d.NeedsQuery = true
 	case !d.AbsentSince.IsZero() && d.computeForwardEnd().After(d.Query.At):
 		d.NeedsQuery = !d.waitUntil(d.computeForwardEnd())
@@ -278,22 +315,14 @@ func (d *decider) deriveState() {
 		d.State, d.Reason = StateDelivered, "" // A recheck is under way.
 		return
 	}
-	d.State, d.IsUnreached = StateRefused, len(d.SendTo) == 0
-	var refusal string
-	for _, listed := range d.input.Addresses {
+	d.State = StatePending
+	d.IsUnreached = len(d.SendTo) == 0 && !slices.ContainsFunc(d.input.Addresses, func(listed ListedAddress) bool {
 		target := d.getTarget(listed.Address)
-		if target.Refusal == "" {
-			d.State = StatePending
-		} else if refusal == "" {
-			refusal = fmt.Sprintf("%s: %s", listed.Address, target.Refusal)
-		}
-		if target.Problem == ProblemNone && target.Refusal == "" && d.isReachable(listed.Address) && (target.Count > 0 || d.Reason == "") {
-			d.IsUnreached = false
-		}
-	}
-	switch {
-	case d.State == StateRefused:
-		d.Reason = refusal
+		return target.Problem == ProblemNone && target.Refusal == "" && d.isReachable(listed.Address) && (target.Count > 0 || d.Reason == "")
+	})
+	switch refusal := d.findRefusal(); {
+	case refusal != "":
+		d.State, d.Reason = StateRefused, refusal
 	case len(d.SendTo) > 0 || d.hasReachableAddress():
 	case d.isListed(d.Receipt.Address):
 		d.Reason = fmt.Sprintf("%s: the relay accepted the message, and has been unreachable since", d.Receipt.Address)

@@ -144,6 +144,31 @@ func TestDecide(t *testing.T) {
 			s.decideAgain()
 		}, delivered},
 		{"a foreign server invalidates the receipt", func(s *scenario) { s.storeDelivery(); s.setState(old, api.DomainForeign); s.decideAgain() }, unreached},
+		// Mail that went over SMTP has its ID too, and so needs no rule of its own.
+		{"a sibling's delivery that a rollback has lost is resent", func(s *scenario) {
+			s.Delivery, s.input.Domains[old.Domain()] = Delivery{}, rolledBackDomain
+			s.submitDelivery()
+			s.applyAnswers(absent)
+		}, resent},
+		{"a restart before the first answer causes no resend", func(s *scenario) {
+			s.submitDelivery()
+			s.setState(old, api.DomainForeign)
+			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseForeignServer))
+			s.setState(old, api.DomainUp)
+			s.applyAnswers(stored)
+		}, delivered},
+		{"a handover outlasts the replacement of a stock relay by a Vostok relay", func(s *scenario) {
+			s.handOverDelivery()
+			s.input.Domains[old.Domain()], s.input.IsForced = upDomain, true
+			s.decideAgain()
+		}, delivered},
+		{"a second bounce fails a second handover", func(s *scenario) {
+			for range 2 {
+				s.handOverDelivery()
+				s.bounceDelivery("550 no")
+			}
+			s.applyAnswers(handedOver)
+		}, outcome{state: StateRefused, isUnreached: true}},
 		{"a drain gets time to forward", func(s *scenario) { s.storeDelivery(); s.moveRecipient(); s.applyAnswers(absent) }, pending},
 		{"what a drain has not forwarded in time is resent", func(s *scenario) {
 			s.storeDelivery()
@@ -164,6 +189,25 @@ func TestDecide(t *testing.T) {
 			s.moveRecipient()
 			s.applyAnswers(absent)
 		}, sentToNewAddress},
+		{"the user's relay queues for a new address that is down", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipient()
+			s.setState(old, api.DomainDown)
+			s.setState(moved, api.DomainDown)
+			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseDomainDown))
+		}, sentToNewAddress},
+		{"a running drain serves a new address that is down", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipient()
+			s.setState(moved, api.DomainDown)
+			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseDomainDown))
+			s.advanceClock(day)
+			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseDomainDown))
+		}, unreached},
+		{"a full mailbox that lacks it gets a resend", func(s *scenario) {
+			s.submitDelivery()
+			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseMailboxFull))
+		}, resent},
 		{"a delivery without known targets waits", func(s *scenario) { s.Delivery = Delivery{}; s.applyAnswers(absent) }, pending},
 		{"a queued delivery is not resent", func(s *scenario) { s.submitDelivery(); s.applyAnswers(queued, absentAtSecond) }, pending},
 		{"a late delivery causes lookups", func(s *scenario) { s.submitDelivery(); s.advanceClock(time.Minute); s.applyAnswers(queued) }, unreached},

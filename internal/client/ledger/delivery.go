@@ -1,7 +1,13 @@
+// Package ledger decides what a device still owes: each chat message and list version to
+// each recipient, a drain to each removed address, a lookup for each contact that
+// mail does not reach, and its history to its siblings.
+//
+// Start at [Decide]. The package does no I/O. docs/ledger.md states the rules.
 package ledger
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 	"time"
 
@@ -10,9 +16,25 @@ import (
 	"example.org/vostok/internal/format/dsn"
 )
 
-// StateClosed means that the recipient's devices have fetched the delivery, or that a server
-// without queries accepted it 30 days ago.
-const StateClosed State = "closed"
+// State says how far a delivery has got.
+type State string
+
+// The values of State.
+const (
+	// StatePending means that the recipient's relay is not known to have it.
+	StatePending State = "pending"
+	// StateRefused means that every listed address has refused it. It stays open.
+	StateRefused State = "refused"
+	// StateDelivered means that it has a valid receipt. It stays open.
+	StateDelivered State = "delivered"
+	// StateClosed means that the recipient's devices have fetched it, or that it has had a receipt and is no longer watched.
+	StateClosed State = "closed"
+	// StateCancelled means that the recipient must no longer get it.
+	StateCancelled State = "cancelled"
+)
+
+// tooLargePattern matches the status codes of RFC 3463 in the text of a refusal.
+var tooLargePattern = regexp.MustCompile(`(^|[ "])5\.(3\.4|2\.3)( |$)`)
 
 // Delivery is what one device stores about one message or list version for one contact. Its JSON
 // form is stored, and its times are on the device's clock. The zero value is a delivery that
@@ -23,6 +45,8 @@ type Delivery struct {
 	Reason string `json:"reason,omitempty"`
 	// IsNew is true for a delivery that this device has written, and no relay has taken.
 	IsNew bool `json:"is_new,omitempty"`
+	// IsUnsent is true if another device has written it, and could not submit it. No copy is then under way.
+	IsUnsent bool `json:"is_unsent,omitempty"`
 	// Resend is the submission that an answer has called for.
 	Resend Resend `json:"resend,omitzero"`
 	// Targets has each address that the delivery was submitted to.
@@ -51,8 +75,6 @@ func (r Receipt) IsHandover() bool { return r.Address != "" && r.Position == api
 type Resend struct {
 	To  []address.Address `json:"to"`
 	Via address.Address   `json:"via,omitempty"`
-	// IsAfterLoss is true if a relay had taken the delivery for one of To, and none has refused it.
-	IsAfterLoss bool `json:"is_after_loss,omitempty"`
 }
 
 // Query is the schedule of the queries about a delivery without a valid receipt.
@@ -145,7 +167,7 @@ func (d *Delivery) RecordSubmission(to, via address.Address, now time.Time) {
 func (d *Delivery) RecordRefusal(to, via address.Address, reason string, now time.Time) {
 	if !tooLargePattern.MatchString(reason) {
 		d.RecordSubmission(to, via, now)
-		d.editTarget(to, func(target *Target) { target.setRefusal(reason) })
+		d.RecordProblem(to, true, reason)
 	} else if !slices.Contains(d.TooLargeFor, via) {
 		d.TooLargeFor, d.Reason = append(slices.Clip(d.TooLargeFor), via), dsn.SanitizeText(via.Domain()+": "+reason)
 	}
@@ -166,24 +188,48 @@ func (d *Delivery) RecordReceipt(receipt Receipt, now time.Time) {
 	}
 }
 
+// RecordHandover is RecordReceipt for a server that answers no queries.
+func (d *Delivery) RecordHandover(to address.Address, now time.Time) {
+	d.RecordReceipt(Receipt{Address: to}, now)
+}
+
+// RecordProblem notes that the last submission to the address to was refused for reason, or else that it is delayed.
+func (d *Delivery) RecordProblem(to address.Address, isRefusal bool, reason string) {
+	d.editTarget(to, func(target *Target) {
+		if target.Problem = cmp.Or(target.Problem, ProblemDelayed); isRefusal {
+			target.setRefusal(reason)
+		}
+	})
+}
+
 // RecordReport applies a delivery status notification about reported.Address. It voids a handover to that
 // address, and makes a query due. A receipt with a position is better evidence, and stays.
 func (d *Delivery) RecordReport(reported dsn.Recipient, now time.Time) {
 	if reported.Action != dsn.Failed && reported.Action != dsn.Delayed {
 		return
 	}
-	d.editTarget(reported.Address, func(target *Target) {
-		if target.Count == 0 {
-			target.SubmittedAt, target.Count = now, 1
-		}
-		if reported.Action == dsn.Failed {
-			target.setRefusal(cmp.Or(reported.Diagnostic, reported.Status, "no reason given"))
-		} else if !target.isRefused() {
-			target.Problem = ProblemDelayed
-		}
-	})
+	if d.getTarget(reported.Address).Count == 0 {
+		d.editTarget(reported.Address, func(target *Target) { target.SubmittedAt, target.Count = now, 1 })
+	}
+	d.RecordProblem(reported.Address, reported.Action == dsn.Failed, cmp.Or(reported.Diagnostic, reported.Status, "no reason given"))
 	if d.Receipt.IsHandover() && d.Receipt.Address == reported.Address {
 		d.Receipt = Receipt{}
 	}
 	d.Query.At = time.Time{}
+}
+
+// CopyForSibling returns what another device needs of d, with every timer started at now. That device
+// gets a receipt with a position by its own query.
+func (d Delivery) CopyForSibling(now time.Time) Delivery {
+	if d.State == StateDelivered && !d.Receipt.IsHandover() {
+		return Delivery{}
+	}
+	copied := Delivery{State: d.State, Reason: d.Reason, IsUnsent: d.IsNew || d.IsUnsent, Targets: slices.Clone(d.Targets), TooLargeFor: d.TooLargeFor, Receipt: d.Receipt}
+	for index := range copied.Targets {
+		copied.Targets[index].SubmittedAt = now
+	}
+	if d.Receipt.Address != "" {
+		copied.CheckedAt = now
+	}
+	return copied
 }

@@ -89,7 +89,7 @@ func (s *Service) listCauses(ctx context.Context) (causes map[profile.Fingerprin
 	err = s.Store.View(ctx, func(tx *store.Tx) error {
 		stored, stateErr := profile.LoadJSONState[ledger.Lookups](tx, stateName)
 		maps.Copy(lookups, stored)
-		open, err := tx.ListOpenDeliveries(true)
+		open, err := tx.ListUnconfirmedDeliveries(true)
 		for _, deliveries := range open {
 			causes[deliveries.Contact] += deliveries.NewestMessage
 		}

@@ -8,7 +8,7 @@ import (
 // publishCancellation is for a message that was never submitted, and now goes to nobody. The account
 // record stops the other copies of the queue from sending it, and the siblings get it as history.
 func (r *reviewer) publishCancellation(message store.Message) error {
-	if message.Kind != store.KindTombstone && message.IsDeleted(r.now) {
+	if message.Kind != store.KindTombstone && message.IsDeleted(r.input.Now) {
 		return nil // A correction of the clock may still undo the expiry.
 	}
 	if r.account.State.IsCancelled(message.MessageID) {

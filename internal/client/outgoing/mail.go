@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
@@ -35,9 +36,9 @@ type Mail struct {
 	Certificate   *cert.Certificate
 	recipientKeys []*cert.Certificate
 	recipients    []profile.Address
-	// isDivisible and copyRecipients are as in submit.Mail.
-	isDivisible    bool
-	copyRecipients []profile.Address
+	// ids and isDivisible are as in submit.Mail.
+	ids         map[profile.Address]api.DeliveryID
+	isDivisible bool
 }
 
 // NewMail returns a mail without recipients.
@@ -202,7 +203,7 @@ func (c *Service) submitThrough(ctx context.Context, route store.Mailbox, mails 
 			encrypted[index] = slices.Concat(mail.CleartextFields, encrypted[index])
 		}
 		for chunk := range slices.Chunk(recipients, submit.MaxRecipients) {
-			batch, mailIndexes = append(batch, submit.Mail{Recipients: chunk, Raw: encrypted[index], IsDivisible: mail.isDivisible, CopyRecipients: mail.copyRecipients}), append(mailIndexes, index)
+			batch, mailIndexes = append(batch, submit.Mail{Recipients: chunk, IDs: mail.ids, Raw: encrypted[index], IsDivisible: mail.isDivisible}), append(mailIndexes, index)
 		}
 	}
 	if len(batch) == 0 {

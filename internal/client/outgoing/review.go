@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -15,56 +15,47 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
-	"example.org/vostok/internal/format/drainorder"
-	"example.org/vostok/internal/format/dsn"
 )
 
-// maxReviewsPerTransaction keeps other writers of the profile from waiting long.
-const maxReviewsPerTransaction = 2000
+const (
+	// maxReviewsPerTransaction keeps other writers of the profile from waiting long.
+	maxReviewsPerTransaction = 2000
+	// defaultMaxLatency is how long a message may be queued before it counts as delayed.
+	defaultMaxLatency = 10 * time.Second
+	// minRealMaxLatency is its least real duration, because sockets do not follow a time scale.
+	minRealMaxLatency = 2 * time.Second
+)
 
-// reviewer judges deliveries within one transaction. It reads each
-// contact once, so that its work grows with the number of deliveries alone.
+// reviewer decides on deliveries within one transaction. It reads each contact and
+// each domain once, so that its work grows with the number of deliveries alone.
 type reviewer struct {
-	service  *Service
-	tx       *store.Tx
-	now      time.Time
-	facts    ledger.Facts
+	service *Service
+	tx      *store.Tx
+	// input has the part that is the same for all deliveries.
+	input    ledger.Input
 	contacts map[profile.Fingerprint]recipient
-	// blocks is from the account state. The address book follows it only once the waiting mail is read.
-	blocks  []account.Block
-	account *records.StoredAccount
+	account  *records.StoredAccount
+	// answers has those of the last query.
+	answers map[store.DeliveryKey]ledger.Answers
 }
 
-// recipient is a contact with their parsed certificate, which is nil for KeyMissing.
+// recipient is a contact with their parsed certificate, which is nil for ledger.KeyMissing.
 type recipient struct {
-	ledger.Recipient
 	certificate *cert.Certificate
+	key         ledger.KeyState
+	addresses   []ledger.ListedAddress
+	// isBlocked is from the account state. The address book follows it only once the waiting mail is read.
+	isBlocked bool
 }
 
 func (c *Service) newReviewer(tx *store.Tx) (*reviewer, error) {
-	stored, err := records.LoadAccount(tx)
-	if err != nil {
-		return nil, err
-	}
-	facts, factsErr := tx.LoadFacts()
-	facts.DrainOrderKeys = deriveDrainOrderKeys(stored.State, facts)
-	facts.LastAdopted, err = profile.LoadJSONState[map[string]time.Time](tx, lastAdoptedStateName)
-	err = errors.Join(factsErr, err)
-	return &reviewer{service: c, tx: tx, now: c.Clock.Now(), facts: facts, blocks: stored.State.Blocks, account: stored, contacts: make(map[profile.Fingerprint]recipient)}, err
-}
-
-func deriveDrainOrderKeys(state *account.State, facts ledger.Facts) map[profile.Address][]byte {
-	keys := make(map[profile.Address][]byte)
-	for _, change := range state.Changes {
-		for _, login := range change.Added {
-			if facts.SummarizeDestination(login.Address.Domain()).Claim.Exceptions != "" {
-				keys[login.Address] = drainorder.DerivePublicKey(login)
-			}
-		}
-	}
-	return keys
+	stored, accountErr := records.LoadAccount(tx)
+	facts, err := tx.LoadFacts()
+	return &reviewer{service: c, tx: tx, account: stored, contacts: make(map[profile.Fingerprint]recipient), input: ledger.Input{
+		Now: c.Clock.Now(), Jitter: float64(crc32.ChecksumIEEE([]byte(c.GetDeviceID()))) / (1 << 32), Facts: facts, Domains: make(ledger.Domains),
+		MaxLatency: max(cmp.Or(c.Options.Announcement.LookupDelay, defaultMaxLatency), time.Duration(float64(minRealMaxLatency)*c.Clock.Scale())),
+	}}, errors.Join(accountErr, err)
 }
 
 func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, error) {
@@ -73,126 +64,116 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 		return known, nil
 	}
 	contact, found, err := r.tx.GetContact(fingerprint)
-	if known.Key = ledger.KeyMissing; found {
-		if known.certificate, err = r.service.Chat.ParseCertificate(contact); err != nil {
-			return known, err
+	if found {
+		known.certificate, err = r.service.Chat.ParseCertificate(contact)
+	} else if fingerprint == store.Siblings {
+		known.certificate, err = profile.GetOwnCertificate(r.tx)
+		contact.Addresses = r.input.Facts.ListRoutes("")
+		slices.Sort(contact.Addresses)
+	}
+	if known.key = ledger.KeyMissing; err == nil && known.certificate != nil {
+		if known.key = ledger.KeyUsable; !r.service.Chat.CanEncryptTo(known.certificate, r.input.Now) {
+			known.key = ledger.KeyUnusable
 		}
-		known.Key, known.Addresses = ledger.KeyUsable, contact.Addresses
-		known.IsExcluded = slices.ContainsFunc(r.blocks, func(block account.Block) bool {
+		known.isBlocked = slices.ContainsFunc(r.account.State.Blocks, func(block account.Block) bool {
 			return block.Contact == fingerprint && block.IsBlocked && block.Overrides(contact.BlockRevision)
 		})
-		if !r.service.Chat.CanEncryptTo(known.certificate, r.now) {
-			known.Key = ledger.KeyUnusable
-		}
-		if contact.Version != 0 {
-			known.ListedAt, known.MovedAt = time.Unix(int64(contact.Version), 0), contact.GetMoveTime()
-		}
-		if len(contact.FormerAddresses) > 0 && len(r.facts.Destinations) > 0 {
-			err = r.loadListHistory(&known.Recipient, contact)
+		for _, listed := range contact.Addresses {
+			known.addresses = append(known.addresses, ledger.ListedAddress{Address: listed, IsFlagged: known.certificate.IsFlagged(listed)})
+			err = cmp.Or(err, r.tx.LoadDomains(r.input.Domains, listed.Domain()))
 		}
 	}
 	r.contacts[fingerprint] = known
 	return known, err
 }
 
-// loadListHistory sets the EarlierLists of known, and converts the dates of all its lists to the
-// device's clock, which dates the claims that they are compared with.
-func (r *reviewer) loadListHistory(known *ledger.Recipient, contact store.Contact) error {
-	lead, leadErr := profile.LoadJSONState[time.Duration](r.tx, clockLeadStateName)
-	if !contact.ListReceivedAt.IsZero() {
-		// A list that has arrived before its date shows that the relay's clock is the wrong one.
-		lead = max(lead-max(known.ListedAt.Sub(contact.ListReceivedAt), 0), 0)
+// decideDeliveries returns the decisions on deliveries of message, from the present facts.
+func (r *reviewer) decideDeliveries(message store.Message, deliveries []store.Delivery) ([]ledger.Decision, error) {
+	var recipients []profile.Fingerprint
+	for _, delivery := range deliveries {
+		if delivery.Contact != store.Siblings {
+			recipients = append(recipients, delivery.Contact)
+		}
 	}
-	lists, err := r.tx.ListEarlierLists(contact.Fingerprint)
-	for index := range lists {
-		lists[index].At = lists[index].At.Add(lead)
-	}
-	if known.EarlierLists = lists; !known.ListedAt.IsZero() {
-		known.ListedAt = known.ListedAt.Add(lead)
-	}
-	return errors.Join(leadErr, err)
-}
-
-// judge returns the verdicts on deliveries of one message, from the present facts.
-func (r *reviewer) judge(message store.Message, keys []store.DeliveryKey) ([]ledger.Verdict, error) {
-	recipients := make([]profile.Fingerprint, len(keys))
-	for index, key := range keys {
-		recipients[index] = key.Contact
-	}
-	allowed, err := r.service.Chat.FilterRecipients(r.tx, message, recipients, r.now)
+	allowed, err := r.service.Chat.FilterRecipients(r.tx, message, recipients, r.input.Now)
 	if err != nil {
 		return nil, err
 	}
 	if message.From == "" && r.account.State.IsCancelled(message.MessageID) {
 		allowed = nil
 	}
-	verdicts := make([]ledger.Verdict, len(keys))
-	for index, key := range keys {
-		known, recipientErr := r.getRecipient(key.Contact)
-		attempts, err := r.tx.ListAttempts(key)
-		if err := errors.Join(recipientErr, err); err != nil {
+	decisions := make([]ledger.Decision, len(deliveries))
+	for index, delivery := range deliveries {
+		known, err := r.getRecipient(delivery.Contact)
+		for _, location := range delivery.ListLocations() {
+			err = cmp.Or(err, r.tx.LoadDomains(r.input.Domains, location.Domain()))
+		}
+		if err != nil {
 			return nil, err
 		}
-		// allowed is in the order of keys.
-		if len(allowed) == 0 || allowed[0] != key.Contact {
-			known.IsExcluded = true
-		} else {
+		input := r.input
+		input.Key, input.Addresses, input.Answers = known.key, known.addresses, r.answers[delivery.DeliveryKey]
+		// allowed is in the order of deliveries.
+		isAllowed := len(allowed) > 0 && allowed[0] == delivery.Contact
+		if input.IsExcluded = !isAllowed || known.isBlocked; isAllowed {
 			allowed = allowed[1:]
+		} else if delivery.Contact == store.Siblings {
+			input.IsExcluded = !r.needsCopy(message)
 		}
-		verdicts[index] = ledger.Judge(known.Recipient, attempts, r.facts, r.now)
+		decisions[index] = ledger.Decide(delivery.Delivery, input)
 	}
-	return verdicts, nil
+	return decisions, nil
 }
 
-// review stores the verdicts on deliveries of one message, and updates its state.
-func (r *reviewer) review(message *store.Message, keys []store.DeliveryKey) error {
-	verdicts, err := r.judge(*message, keys)
+// needsCopy reports whether the user's other devices must get message.
+func (r *reviewer) needsCopy(message store.Message) bool {
+	return r.service.hasSiblingsIn(r.account.State) && !message.IsDeleted(r.input.Now)
+}
+
+// reviewDeliveries stores the decisions on deliveries of message, and updates its state. It reports whether one is queued.
+func (r *reviewer) reviewDeliveries(message *store.Message, deliveries []store.Delivery) (isQueued bool, err error) {
+	decisions, err := r.decideDeliveries(*message, deliveries)
 	if err != nil {
-		return err
+		return false, err
 	}
-	for index, verdict := range verdicts {
-		if err := r.tx.PutVerdict(keys[index], verdict); err != nil {
-			return err
+	for index, decision := range decisions {
+		if err := r.putDecision(deliveries[index].DeliveryKey, decision); err != nil {
+			return false, err
 		}
-		for _, attempt := range verdict.Attempts {
-			if err := r.tx.PutAttempt(store.Attempt{DeliveryKey: keys[index], Attempt: attempt}); err != nil {
-				return err
-			}
-		}
-		if verdict.NeedsLookup {
-			r.tx.Notify(store.TopicLookup)
-		}
-		if len(verdict.SendTo) > 0 || !verdict.ReviewAt.IsZero() {
-			r.tx.Notify(store.TopicOutgoing)
-		}
+		isQueued = isQueued || len(decision.SendTo) > 0
 	}
-	return r.updateState(message)
+	return isQueued, r.updateState(message)
 }
 
-// updateState derives the state of message from its deliveries.
+// putDecision forgets the siblings' copy once a mailbox has it. This device fetches it too, so a
+// later loss shows in its cursor, and causes a comparison with the siblings.
+func (r *reviewer) putDecision(key store.DeliveryKey, decision ledger.Decision) error {
+	if key.Contact != store.Siblings {
+		return r.tx.PutDecision(key, decision)
+	}
+	if !decision.IsOpen() || decision.State == ledger.StateDelivered {
+		return r.tx.DeleteDelivery(key)
+	}
+	decision.IsUnreached, decision.NeedsLookup = false, false
+	return r.tx.PutDecision(key, decision)
+}
+
+// updateState derives the state of message from its deliveries, and deletes those once they have closed.
 func (r *reviewer) updateState(message *store.Message) error {
 	summary, err := r.tx.SummarizeDeliveries(message.ID)
 	if err != nil {
 		return err
 	}
-	// A message that has left the device may have arrived before it was cancelled, unless every attempt
-	// was refused. An amendment has been applied already, so it stays queued for the siblings.
+	// A message that has left the device may have arrived before it was cancelled, unless it was
+	// refused. An amendment has been applied already, so it stays queued for the siblings.
 	previous, failedCount := *message, summary.RefusedCount
 	if message.From == "" && message.Target == "" {
-		failedCount += summary.CancelledCount
-	} else if message.From != "" && summary.CancelledCount > 0 && failedCount+summary.CancelledCount == summary.Count {
-		attempts, err := r.tx.ListMessageAttempts(message.ID)
-		if err != nil {
-			return err
-		}
-		if len(attempts) > 0 && !slices.ContainsFunc(attempts, func(attempt store.Attempt) bool { return attempt.Outcome != ledger.OutcomeRefused }) {
-			failedCount, summary.Reason = summary.Count, cmp.Or(previous.Failure, summary.Reason)
-		}
+		failedCount = summary.FailedCount
 	}
 	hasFailed := failedCount > 0 && failedCount == summary.Count
 	switch {
 	case hasFailed:
-		message.State, message.Failure = store.MessageFailed, summary.Reason
+		message.State, message.Failure = store.MessageFailed, cmp.Or(summary.Failure, "the recipient is blocked or has left, or the message was deleted")
 	case summary.QueuedCount > 0 || message.From == "":
 		message.State, message.Failure = store.MessageQueued, ""
 	default:
@@ -202,38 +183,34 @@ func (r *reviewer) updateState(message *store.Message) error {
 		r.service.EmitOnCommit(r.tx, chat.MessageFailed{Message: chat.NewMessage(*message)})
 	}
 	if message.From == "" && summary.Count > 0 && summary.CancelledCount == summary.Count {
-		if err := r.publishCancellation(*message); err != nil {
-			return err
-		}
+		err = r.publishCancellation(*message)
+	} else if summary.ClosedCount > 0 && summary.ClosedCount+summary.CancelledCount == summary.Count {
+		err = r.tx.DeleteDeliveries(message.ID)
 	}
-	if message.State == previous.State && message.Failure == previous.Failure {
-		return nil
+	if err != nil || message.State == previous.State && message.Failure == previous.Failure {
+		return err
 	}
 	return r.tx.SetSubmissionResult(*message)
 }
 
 func (r *reviewer) isShown(message store.Message) bool {
-	return message.Kind == store.KindShown && !message.IsDeleted(r.now)
+	return message.Kind == store.KindShown && !message.IsDeleted(r.input.Now)
 }
 
-// reviewDue judges the next deliveries whose facts have changed.
-func (c *Service) reviewDue(tx *store.Tx) error {
-	keys, err := tx.ListDueReviews(c.Clock.Now(), maxReviewsPerTransaction)
-	if err != nil || len(keys) == 0 {
-		return err
-	}
-	r, err := c.newReviewer(tx)
-	if err != nil {
-		return err
-	}
-	keysByMessage := make(map[int64][]store.DeliveryKey)
-	for _, key := range keys {
-		keysByMessage[key.Message] = append(keysByMessage[key.Message], key)
-	}
-	for _, id := range slices.Sorted(maps.Keys(keysByMessage)) {
-		message, err := requireMessage(tx, id)
-		if err == nil {
-			err = r.review(&message, keysByMessage[id])
+// visitMessages calls visit for each message of keys, with those of its deliveries that still exist.
+func visitMessages(tx *store.Tx, keys []store.DeliveryKey, visit func(store.Message, []store.Delivery) error) error {
+	slices.SortStableFunc(keys, func(a, b store.DeliveryKey) int { return cmp.Compare(a.Message, b.Message) })
+	for len(keys) > 0 {
+		message, err := requireMessage(tx, keys[0].Message)
+		var deliveries []store.Delivery
+		for ; err == nil && len(keys) > 0 && keys[0].Message == message.ID; keys = keys[1:] {
+			delivery, found, deliveryErr := tx.GetDelivery(keys[0])
+			if err = deliveryErr; found {
+				deliveries = append(deliveries, delivery)
+			}
+		}
+		if err == nil && len(deliveries) > 0 {
+			err = visit(message, deliveries)
 		}
 		if err != nil {
 			return err
@@ -251,194 +228,38 @@ func requireMessage(tx *store.Tx, id int64) (store.Message, error) {
 	return message, err
 }
 
-// Review judges every delivery whose facts have changed. It uses no network.
+// Review decides on every delivery whose facts have changed. It uses no network.
 func (c *Service) Review(ctx context.Context) error {
 	for {
-		keys, err := profile.Read(c.Profile, func(tx *store.Tx) ([]store.DeliveryKey, error) { return tx.ListDueReviews(c.Clock.Now(), 1) })
+		keys, err := profile.Read(c.Profile, func(tx *store.Tx) ([]store.DeliveryKey, error) {
+			return tx.ListChangedDeliveries(maxReviewsPerTransaction)
+		})
 		if err != nil || len(keys) == 0 {
 			return err
 		}
-		if err := c.Store.Update(ctx, c.reviewDue); err != nil {
+		if err := c.commitDecisions(ctx, keys, nil); err != nil {
 			return err
 		}
 	}
 }
 
-// editAttempts stores the attempts that edit changes, and requests their review.
-func editAttempts(tx *store.Tx, attempts []store.Attempt, edit func(*ledger.Attempt)) error {
-	for _, attempt := range attempts {
-		previous := attempt.Attempt
-		if edit(&attempt.Attempt); attempt.Attempt == previous {
-			continue
-		}
-		if err := errors.Join(tx.PutAttempt(attempt), tx.RequestReview(attempt.DeliveryKey)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// maxSiblingClockLead keeps a relay whose clock is far behind from making a message too old to repeat.
-const maxSiblingClockLead = 24 * time.Hour
-
-// AdoptMessage takes on the deliveries of a message that a sibling has sent, so that
-// this device can finish them. firstAddresses has the address by which the message names a
-// recipient, if that is the first one that it went to. arrivedAt is when the mailbox got the sibling's copy.
-func (c *Service) AdoptMessage(tx *store.Tx, message store.Message, recipients []profile.Fingerprint, firstAddresses map[profile.Fingerprint]profile.Address, arrivedAt time.Time) error {
-	submittedAt := message.SentAt
-	if submittedAt.After(message.StoredAt) {
-		submittedAt = message.StoredAt
-	}
-	facts, err := tx.LoadFacts()
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(facts.Relays, func(relay ledger.Relay) bool { return relay.Address != message.From }) {
-		if err := recordCopyArrival(tx, message.ID, arrivedAt); err != nil {
-			return err
-		}
-	}
-	// A message that was written offline was submitted when its copy arrived, unless a drain has forwarded that.
-	latestSubmission := clock.Earliest(arrivedAt, message.StoredAt)
-	isDraining := slices.ContainsFunc(facts.Relays, func(relay ledger.Relay) bool { return relay.Address == message.From && !relay.IsCurrent })
-	if arrivedAt.Before(submittedAt) || isDraining {
-		latestSubmission = submittedAt
-	}
-	// If the copy has arrived before its date, either clock may be the wrong one.
-	if lead := submittedAt.Sub(arrivedAt); lead > 0 && lead < maxSiblingClockLead {
-		submittedAt = arrivedAt
-	}
-	if err := recordLastAdopted(tx, message.From, submittedAt, isDraining); err != nil {
-		return err
-	}
-	for _, fingerprint := range recipients {
-		if fingerprint == c.Fingerprint() {
-			continue
-		}
-		key := store.DeliveryKey{Message: message.ID, Contact: fingerprint}
-		addresses, err := findUsedAddresses(tx, fingerprint, firstAddresses[fingerprint])
-		for _, to := range addresses {
-			attempt := ledger.NewAttempt(ledger.Attempt{}, to, message.From, "", submittedAt)
-			attempt.OutcomeAt = latestSubmission
-			err = errors.Join(err, tx.PutAttempt(store.Attempt{DeliveryKey: key, Attempt: attempt}))
-		}
-		if err := errors.Join(err, tx.AdoptDelivery(key)); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// lastAdoptedStateName holds ledger.Facts.LastAdopted.
-const lastAdoptedStateName = "last_adopted"
-
-// recordLastAdopted raises the entry of via in ledger.Facts.LastAdopted to submittedAt, if that is a day later.
-// It deletes that of a draining address, whose mail the device that removed it has judged.
-func recordLastAdopted(tx *store.Tx, via profile.Address, submittedAt time.Time, isDraining bool) error {
-	times, err := profile.LoadJSONState[map[string]time.Time](tx, lastAdoptedStateName)
-	last, found := times[via.String()]
-	switch {
-	case err == nil && isDraining && found:
-		delete(times, via.String())
-	case err != nil || isDraining || submittedAt.Sub(last) < 24*time.Hour:
-		return err
-	case times == nil:
-		times = map[string]time.Time{via.String(): submittedAt}
-	default:
-		times[via.String()] = submittedAt
-	}
-	return profile.SaveJSONState(tx, lastAdoptedStateName, times)
-}
-
-// recordCopyArrival sets the CopyArrivedAt of a message, unless it is deleted. It reads the row again,
-// which amendments that arrived earlier may have changed.
-func recordCopyArrival(tx *store.Tx, id int64, arrivedAt time.Time) error {
-	message, found, err := tx.GetMessage(id)
-	if err != nil || !found || message.IsDeleted(message.StoredAt) {
-		return err
-	}
-	message.Details.CopyArrivedAt = arrivedAt
-	return tx.SetMessageContent(message)
-}
-
-// findUsedAddresses returns the newest relay list of a recipient that starts with first, which may be
-// empty for the current one. Of an unknown list it returns only first.
-func findUsedAddresses(tx *store.Tx, fingerprint profile.Fingerprint, first profile.Address) ([]profile.Address, error) {
-	contact, _, err := tx.GetContact(fingerprint)
-	if err != nil || first == "" || slices.Index(contact.Addresses, first) == 0 {
-		return contact.Addresses, err
-	}
-	lists, err := tx.ListEarlierLists(fingerprint)
-	for _, list := range slices.Backward(lists) {
-		if slices.Index(list.Addresses, first) == 0 {
-			return list.Addresses, err
-		}
-	}
-	return []profile.Address{first}, err
-}
-
-// ApplyReport records a delivery status notification.
-func (c *Service) ApplyReport(tx *store.Tx, report dsn.Report) error {
-	message, found, err := tx.FindOutgoingMessage(report.MessageID)
-	if err != nil || !found {
-		return err
-	}
-	attempts, err := tx.ListMessageAttempts(message.ID)
-	if err != nil {
-		return err
-	}
-	unmatched := make(map[profile.Address]dsn.Recipient)
-	for _, reported := range report.Recipients {
-		unmatched[reported.Address] = reported
-	}
-	matched := make(map[profile.Address]bool)
-	err = editAttempts(tx, attempts, func(attempt *ledger.Attempt) {
-		if reported, found := unmatched[attempt.To]; found {
-			attempt.ApplyReport(reported, c.Clock.Now())
-			matched[attempt.To] = true
-		}
-	})
-	maps.DeleteFunc(unmatched, func(to profile.Address, _ dsn.Recipient) bool { return matched[to] })
-	if err != nil || len(unmatched) == 0 {
-		return err
-	}
-	return c.applyUnmatchedReports(tx, message, unmatched)
-}
-
-// applyUnmatchedReports handles addresses without an attempt: a sibling has used an
-// older list than AdoptMessage assumed, or the report has overtaken the record of the
-// submission.
-func (c *Service) applyUnmatchedReports(tx *store.Tx, message store.Message, reports map[profile.Address]dsn.Recipient) error {
-	keys, err := tx.ListDeliveries(message.ID, false)
-	if err != nil {
-		return err
-	}
-	for _, key := range keys {
-		contact, _, contactErr := tx.GetContact(key.Contact)
-		attempts, err := tx.ListAttempts(key)
-		if err := errors.Join(contactErr, err); err != nil {
-			return err
-		}
-		var reported []store.Attempt
-		for _, to := range slices.Concat(contact.Addresses, contact.FormerAddresses) {
-			if report, found := reports[to]; found {
-				attempt := ledger.NewAttempt(ledger.Attempt{}, to, message.From, "", c.Clock.Now())
-				attempt.ApplyReport(report, c.Clock.Now())
-				reported = append(reported, store.Attempt{DeliveryKey: key, Attempt: attempt})
-			}
-		}
-		isAssumption := func(attempt ledger.Attempt) bool {
-			return attempt.Ticket == "" && (attempt.Outcome == ledger.OutcomeSubmitted || attempt.Outcome == ledger.OutcomeAssumed)
-		}
-		if len(reported) > 0 && len(slices.DeleteFunc(attempts, isAssumption)) == 0 {
-			err = tx.DeleteAttempts(key)
-		}
-		for _, attempt := range reported {
-			err = errors.Join(err, tx.PutAttempt(attempt), tx.RequestReview(key))
-		}
+// commitDecisions decides on keys in one transaction. asked has the answers of a query, and may be nil.
+func (c *Service) commitDecisions(ctx context.Context, keys []store.DeliveryKey, asked map[store.DeliveryKey]askedDelivery) error {
+	return c.Store.Update(ctx, func(tx *store.Tx) error {
+		r, err := c.newReviewer(tx)
 		if err != nil {
 			return err
 		}
-	}
-	return nil
+		r.answers = make(map[store.DeliveryKey]ledger.Answers)
+		return visitMessages(tx, keys, func(message store.Message, deliveries []store.Delivery) error {
+			for _, delivery := range deliveries {
+				// Another process may have submitted it since, which voids an "absent".
+				if entry := asked[delivery.DeliveryKey]; entry.queriedAt.Equal(delivery.Query.At) {
+					r.answers[delivery.DeliveryKey] = entry.answers
+				}
+			}
+			_, err := r.reviewDeliveries(&message, deliveries)
+			return err
+		})
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/fetch"
@@ -96,7 +97,11 @@ func (c *Service) HasSiblings(tx *store.Tx) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return slices.ContainsFunc(stored.State.ListLinkedDevices(), func(id profile.DeviceID) bool { return id != c.GetDeviceID() }), nil
+	return c.hasSiblingsIn(stored.State), nil
+}
+
+func (c *Service) hasSiblingsIn(state *account.State) bool {
+	return slices.ContainsFunc(state.ListLinkedDevices(), func(id profile.DeviceID) bool { return id != c.GetDeviceID() })
 }
 
 // QueueContactChanges is called for the changes of contacts that only this device

@@ -32,18 +32,13 @@ const (
 	maxBatchSize     = 4 << 20
 )
 
-// Reconcile judges the deliveries whose facts have changed, and tries each queued
-// contact change, message and mail copy once. It returns when time alone makes more
-// work due, or zero.
+// Reconcile decides on the deliveries whose facts have changed, and tries each queued contact change,
+// message and mail copy once. It returns when the backoff of a deferred message ends, or zero.
 func (c *Service) Reconcile(ctx context.Context) (next time.Time, err error) {
 	isWaiting, waitEnd := c.deferrals.listWaiting(c.Clock.Now())
-	submitErr := c.submit(ctx, false, isWaiting)
+	err = c.submit(ctx, false, isWaiting)
 	_, retryAt := c.deferrals.listWaiting(c.Clock.Now())
-	next, err = profile.Read(c.Profile, (*store.Tx).GetNextReviewTime)
-	if submitErr != nil && !next.After(c.Clock.Now()) {
-		next = time.Time{} // The caller's backoff applies.
-	}
-	return clock.Earliest(next, clock.Earliest(waitEnd, retryAt)), errors.Join(submitErr, err)
+	return clock.Earliest(waitEnd, retryAt), err
 }
 
 // SubmitOutgoing is Reconcile for a caller that schedules nothing. It waits for no backoff.
@@ -80,13 +75,6 @@ func (c *Service) lockSubmission(ctx context.Context, isNewOnly bool) (unlock fu
 // submit skips the messages in isDeferred, and adds those that the relay defers.
 func (c *Service) submit(ctx context.Context, isNewOnly bool, isDeferred map[int64]bool) error {
 	if err := c.Review(ctx); err != nil {
-		return err
-	}
-	if hasWork, err := profile.Read(c.Profile, (*store.Tx).HasOutgoingWork); err != nil || !hasWork {
-		return err
-	}
-	// This precedes the lock, because a backlog can take minutes.
-	if err := c.Hooks.ReadBeforeSending(ctx); err != nil {
 		return err
 	}
 	unlock, err := c.lockSubmission(ctx, isNewOnly)
@@ -142,7 +130,8 @@ func (c *Service) submitQueuedMessages(ctx context.Context, isNewOnly bool, isDe
 		for index, transactions := range result.transactions {
 			message := next.submissions[index].message
 			for _, sent := range transactions {
-				if sent.Err != nil && !errors.Is(sent.Err, submit.ErrRefused) {
+				// A refusal by another route than the preferred one may leave the message queued for that.
+				if sent.Err != nil && (!errors.Is(sent.Err, submit.ErrRefused) || next.via != "" && next.via != result.via) {
 					deferralErr, isDeferred[message] = sent.Err, true
 				}
 			}
@@ -151,16 +140,15 @@ func (c *Service) submitQueuedMessages(ctx context.Context, isNewOnly bool, isDe
 	}
 }
 
-// prepareBatch judges the queued deliveries afresh. The batch is empty at the end of
+// prepareBatch decides on the queued deliveries afresh. The batch is empty at the end of
 // the queue.
 func (c *Service) prepareBatch(tx *store.Tx, isDeferred map[int64]bool, includesRepeats bool) (next batch, err error) {
 	ids, err := tx.ListQueuedMessages(maxBatchMessages+len(isDeferred), includesRepeats)
 	if ids = slices.DeleteFunc(ids, func(id int64) bool { return isDeferred[id] }); err != nil || len(ids) == 0 {
 		return next, err
 	}
-	r, reviewerErr := c.newReviewer(tx)
-	hasSiblings, err := c.HasSiblings(tx)
-	if err := errors.Join(reviewerErr, err); err != nil {
+	r, err := c.newReviewer(tx)
+	if err != nil {
 		return next, err
 	}
 	size := 0
@@ -168,59 +156,83 @@ func (c *Service) prepareBatch(tx *store.Tx, isDeferred map[int64]bool, includes
 		if size >= maxBatchSize {
 			break
 		}
-		if err := r.addSubmission(&next, id, hasSiblings); err != nil {
+		count := len(next.mails)
+		if err := r.addSubmission(&next, id); err != nil {
 			return next, err
+		} else if len(next.mails) > count {
+			size += next.mails[count].estimateSize()
 		}
-		size += next.mails[len(next.mails)-1].estimateSize()
 	}
 	return next, nil
 }
 
+// newCopyDelivery returns the delivery of message to the siblings, which is stored with the first submission.
+func newCopyDelivery(message int64) store.Delivery {
+	return store.Delivery{DeliveryKey: store.DeliveryKey{Message: message, Contact: store.Siblings}, Delivery: ledger.Delivery{IsNew: true}}
+}
+
 // addSubmission leaves the deliveries that need another route to a later batch.
-func (r *reviewer) addSubmission(next *batch, id int64, hasSiblings bool) error {
+func (r *reviewer) addSubmission(next *batch, id int64) error {
 	message, messageErr := requireMessage(r.tx, id)
 	queued, err := r.tx.ListDeliveries(id, true)
 	if err := errors.Join(messageErr, err); err != nil {
 		return err
 	}
-	added := submission{message: id, queued: queued, targets: make(map[profile.Fingerprint][]profile.Address)}
-	var recipients []profile.Fingerprint
-	isCopyLost := !r.facts.IsWorking(message.From)
-	verdicts, err := r.judge(message, queued)
+	if message.From == "" && r.needsCopy(message) {
+		queued = append(queued, newCopyDelivery(id))
+	}
+	decisions, err := r.decideDeliveries(message, queued)
 	if err != nil {
 		return err
 	}
-	for index, key := range queued {
-		verdict := verdicts[index]
-		if next.via = cmp.Or(next.via, verdict.Via); len(verdict.SendTo) > 0 && (verdict.Via == "" || verdict.Via == next.via) {
-			added.targets[key.Contact], recipients = verdict.SendTo, append(recipients, key.Contact)
-			isCopyLost = isCopyLost || verdict.NeedsCopy
+	added := submission{message: id, targets: make(map[profile.Fingerprint][]profile.Address)}
+	var recipients []profile.Fingerprint
+	needsOtherRoute := false
+	for index, decision := range decisions {
+		added.queued, next.via = append(added.queued, queued[index].DeliveryKey), cmp.Or(next.via, decision.Via)
+		if decision.Via != "" && decision.Via != next.via {
+			needsOtherRoute = true
+		} else if contact := queued[index].Contact; len(decision.SendTo) > 0 {
+			added.targets[contact], recipients = decision.SendTo, append(recipients, contact)
 		}
 	}
-	// The first submission has the siblings' copy, which may have died with its relay.
-	needsCopy := hasSiblings && !message.IsDeleted(r.now) && (message.From == "" || len(recipients) > 0 && isCopyLost)
+	if needsOtherRoute && (len(recipients) == 0 || message.From == "") {
+		return nil
+	}
 	var mail Mail
-	if len(recipients) > 0 || needsCopy {
-		content, err := r.service.Chat.Compose(r.tx, message, message.From != "")
-		if err == nil {
-			mail, err = r.service.NewMail(r.tx, content)
-		}
-		if err != nil {
+	if len(recipients) > 0 {
+		if mail, err = r.composeMail(message, recipients, added.targets); err != nil {
 			return err
 		}
 	}
-	for _, fingerprint := range recipients {
-		mail.AddRecipient(r.contacts[fingerprint].certificate, added.targets[fingerprint])
-	}
-	if needsCopy {
-		if mail.addOwnDevices(); len(recipients) > 0 {
-			mail.copyRecipients = mail.Certificate.RelayList().Addresses
-		}
-	}
-	// No attempt records a repeated copy, so it would go out with each retry for the deferred recipients.
-	mail.isDivisible = !needsCopy || message.From == ""
 	next.submissions, next.mails = append(next.submissions, added), append(next.mails, mail)
 	return nil
+}
+
+// composeMail returns the mail of message for recipients, whose addresses are in targets. Of two recipients at one
+// address, only the last has an ID, and the query of the other then causes a resend.
+func (r *reviewer) composeMail(message store.Message, recipients []profile.Fingerprint, targets map[profile.Fingerprint][]profile.Address) (Mail, error) {
+	content, err := r.service.Chat.Compose(r.tx, message, message.From != "")
+	if err != nil {
+		return Mail{}, err
+	}
+	content.Headers[chat.HeaderDeliveryIDs] = "1"
+	mail, err := r.service.NewMail(r.tx, content)
+	mail.ids, mail.isDivisible = make(map[profile.Address]api.DeliveryID), true
+	hasHiddenList := r.account.State.GetSalt() != 0
+	for _, contact := range recipients {
+		certificate := r.contacts[contact].certificate
+		mail.AddRecipient(certificate, targets[contact])
+		for _, to := range targets[contact] {
+			mail.ids[to] = r.deriveID(message, contact, to)
+		}
+		hasHiddenList = hasHiddenList || certificate.Salt() != 0
+	}
+	// Whoever a list is hidden from may have seen the Message-ID together with an old address.
+	if hasHiddenList && message.From != "" {
+		mail.content.Alias = r.service.newAlias(message.ID)
+	}
+	return mail, err
 }
 
 func (c *Service) recordBatch(tx *store.Tx, sent batch, result batchResult) error {
@@ -228,7 +240,6 @@ func (c *Service) recordBatch(tx *store.Tx, sent batch, result batchResult) erro
 	if err != nil {
 		return err
 	}
-	tx.Notify(store.TopicProgress)
 	for index, next := range sent.submissions {
 		if err := r.recordSubmission(next, result.via, result.transactions[index]); err != nil {
 			return err
@@ -238,34 +249,51 @@ func (c *Service) recordBatch(tx *store.Tx, sent batch, result batchResult) erro
 }
 
 func (r *reviewer) recordSubmission(next submission, via profile.Address, transactions []transaction) error {
-	results := make(map[profile.Address]*transaction)
+	// refusals has the addresses with a final reply: nil if the relay has accepted the mail for it.
+	refusals := make(map[profile.Address]error)
 	var accepted []profile.Address
-	for index, sent := range transactions {
+	for _, sent := range transactions {
 		if sent.Err != nil && !errors.Is(sent.Err, submit.ErrRefused) {
 			continue
 		}
 		for _, to := range sent.recipients {
-			if results[to] = &transactions[index]; sent.Err == nil && !slices.Contains(sent.Refused, to) {
+			if refusals[to] = sent.Err; sent.Err == nil && slices.Contains(sent.Refused, to) {
+				refusals[to] = errors.New("refused by " + via.Domain())
+			} else if sent.Err == nil {
 				accepted = append(accepted, to)
 			}
 		}
 	}
+	var deliveries []store.Delivery
 	for _, key := range next.queued {
-		if err := r.recordAttempts(key, next.targets[key.Contact], via, results); err != nil {
+		delivery, found, err := r.tx.GetDelivery(key)
+		if err != nil {
 			return err
+		} else if found {
+			r.recordReplies(&delivery.Delivery, next.targets[key.Contact], via, refusals)
+			deliveries = append(deliveries, delivery)
 		}
 	}
 	message, err := requireMessage(r.tx, next.message)
-	if err == nil {
-		err = r.review(&message, next.queued)
-	}
-	// A message that has nobody to go to counts as submitted, unless it has failed.
-	hasNoRecipient := len(transactions) == 0 && message.From == "" && message.State == store.MessageQueued
-	if err != nil || len(results) == 0 && !hasNoRecipient {
+	if err != nil {
 		return err
 	}
+	isQueued, err := r.reviewDeliveries(&message, deliveries)
+	// A message that has nobody to go to counts as submitted, unless it has failed.
+	hasNoRecipient := len(transactions) == 0 && message.From == "" && message.State == store.MessageQueued
+	if err != nil || len(accepted) == 0 && !hasNoRecipient && (len(refusals) == 0 || isQueued) {
+		return err
+	}
+	var copies []store.Delivery
+	if targets := next.targets[store.Siblings]; len(targets) > 0 && message.From == "" {
+		copies = append(copies, newCopyDelivery(message.ID))
+		r.recordReplies(&copies[0].Delivery, targets, via, refusals)
+	}
 	message.From = via
-	if err := errors.Join(r.tx.SetSubmissionResult(message), r.updateState(&message)); err != nil {
+	if err := r.tx.SetSubmissionResult(message); err != nil {
+		return err
+	}
+	if _, err := r.reviewDeliveries(&message, copies); err != nil {
 		return err
 	}
 	if (len(accepted) > 0 || hasNoRecipient) && r.isShown(message) {
@@ -274,26 +302,16 @@ func (r *reviewer) recordSubmission(next submission, via profile.Address, transa
 	return nil
 }
 
-// recordAttempts skips the targets without a result, which stay queued.
-func (r *reviewer) recordAttempts(key store.DeliveryKey, targets []profile.Address, via profile.Address, results map[profile.Address]*transaction) error {
-	attempts, err := r.tx.ListAttempts(key)
+// recordReplies applies the reply of the relay of via for each of targets. One that refusals lacks was deferred.
+func (r *reviewer) recordReplies(delivery *ledger.Delivery, targets []profile.Address, via profile.Address, refusals map[profile.Address]error) {
 	for _, to := range targets {
-		sent := results[to]
-		if sent == nil {
-			continue
+		switch refusal, isFinal := refusals[to]; {
+		case !isFinal:
+			delivery.RecordDeferral()
+		case refusal != nil:
+			delivery.RecordRefusal(to, via, refusal.Error(), r.input.Now)
+		default:
+			delivery.RecordSubmission(to, via, r.input.Now)
 		}
-		var previous ledger.Attempt
-		if index := slices.IndexFunc(attempts, func(attempt ledger.Attempt) bool { return attempt.To == to }); index >= 0 {
-			previous = attempts[index]
-		}
-		attempt := ledger.NewAttempt(previous, to, via, api.ParseSubmissionReply(sent.Reply), r.now)
-		switch {
-		case sent.Err != nil:
-			attempt.SetOutcome(ledger.OutcomeRefused, sent.Err.Error(), r.now)
-		case slices.Contains(sent.Refused, to):
-			attempt.SetOutcome(ledger.OutcomeRefused, "refused by "+via.Domain(), r.now)
-		}
-		err = errors.Join(err, r.tx.PutAttempt(store.Attempt{DeliveryKey: key, Attempt: attempt}))
 	}
-	return err
 }

@@ -65,7 +65,8 @@ type historyMessage struct {
 	Kind      store.MessageKind    `json:"kind,omitempty"`
 	Target    string               `json:"target,omitempty"`
 	ExpiresAt time.Time            `json:"expires_at,omitzero"`
-	Attempts  []historyAttempt     `json:"attempts,omitempty"`
+	// Deliveries has those that have not closed.
+	Deliveries []historyDelivery `json:"deliveries,omitempty"`
 	// Failure is the reason for a cancellation.
 	Failure string `json:"failure,omitempty"`
 	// StoredAt is that of the sending device, and zero for a tombstone.
@@ -175,10 +176,11 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 		h.Revisions, h.size = append(h.Revisions, message), h.size+size
 		return true, nil
 	}
-	if message.Attempts, err = exportAttempts(tx, row, now); err != nil {
+	deliveries, deliveriesSize, err := exportDeliveries(tx, row, now)
+	if err != nil {
 		return false, err
 	}
-	size += rowSize * len(message.Attempts)
+	message.Deliveries, size = deliveries, size+deliveriesSize
 	for _, attachment := range message.Details.Attachments {
 		size += attachment.Size
 	}
@@ -380,7 +382,7 @@ func (s *Service) insertMessage(tx *store.Tx, message historyMessage, files []pg
 	if row.ID == 0 {
 		return errors.Join(tx.RevokeCancellation(row), s.Chat.MergeSiblingRevision(tx, row))
 	}
-	if err := adoptAttempts(tx, row.ID, message.Attempts); err != nil {
+	if err := adoptDeliveries(tx, row.ID, message.Deliveries, s.Clock.Now()); err != nil {
 		return err
 	}
 	if row.Details.IsPlaceholder {

@@ -90,7 +90,7 @@ func (tx *Tx) RaiseSortTime(message Message) (isRaised bool, err error) {
 
 // ListRecipients returns the recipients of an outgoing message whose delivery is not cancelled.
 func (tx *Tx) ListRecipients(message int64) ([]cert.Fingerprint, error) {
-	return listRows(tx, decodeColumn[cert.Fingerprint], "SELECT contact FROM deliveries WHERE message = ? AND state != 'cancelled' ORDER BY contact", message)
+	return listRows(tx, decodeColumn[cert.Fingerprint], "SELECT contact FROM deliveries WHERE message = ? AND contact != '' AND state != 'cancelled' ORDER BY contact", message)
 }
 
 // SetMessageContent stores the Text and Details of message.

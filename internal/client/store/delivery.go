@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -8,12 +9,22 @@ import (
 	"example.org/vostok/internal/format/cert"
 )
 
-// minTrackedMessages is how many of the newest messages keep their deliveries at any
-// age, because the device's clock may have been wrong at a submission or be wrong now.
-const minTrackedMessages = 1000
+// These select the rows of the indexes open_deliveries and unconfirmed_deliveries.
+const (
+	isOpenDelivery        = "state NOT IN ('closed', 'cancelled')"
+	isUnconfirmedDelivery = "state IN ('pending', 'refused')"
+)
 
-// isOpenDelivery selects the rows of the index open_deliveries.
-const isOpenDelivery = "state IN ('pending', 'refused')"
+// The values of deliveries.review_at that are no times. Both are due at once.
+const (
+	// reviewAfterChange means that a fact has changed since the decision.
+	reviewAfterChange = 1
+	// reviewByQuery means that the decision needs a query.
+	reviewByQuery = 2
+)
+
+// Siblings is the Contact of the delivery of a message's copy to the user's other devices. It is no recipient.
+const Siblings cert.Fingerprint = ""
 
 // DeliveryKey names the obligation to get one message to one recipient.
 type DeliveryKey struct {
@@ -26,71 +37,105 @@ func decodeDeliveryKey(row rowScanner) (key DeliveryKey, err error) {
 	return key, err
 }
 
+// Delivery is a ledger.Delivery with its key.
+type Delivery struct {
+	DeliveryKey
+	ledger.Delivery
+}
+
+const selectDeliveries = "SELECT message, contact, state, reason, record FROM deliveries "
+
+func decodeDelivery(row rowScanner) (d Delivery, err error) {
+	var contact, state, record string
+	if err := row.Scan(&d.Message, &contact, &state, &d.Reason, &record); err != nil {
+		return d, err
+	}
+	d.Contact, d.State = cert.Fingerprint(contact), ledger.State(state)
+	return d, json.Unmarshal([]byte(record), &d.Delivery)
+}
+
+// encodeRecord omits the fields that have columns of their own.
+func encodeRecord(delivery ledger.Delivery) (string, error) {
+	delivery.State, delivery.Reason = "", ""
+	encoded, err := json.Marshal(delivery)
+	return string(encoded), err
+}
+
 // AddDelivery queues message for a recipient, who need not be a contact yet.
 func (tx *Tx) AddDelivery(message int64, recipient cert.Fingerprint) error {
-	_, err := tx.execute("INSERT OR IGNORE INTO deliveries (message, contact, is_queued) VALUES (?, ?, 1)", message, recipient.String())
+	_, err := tx.execute(`INSERT OR IGNORE INTO deliveries (message, contact, record, is_queued) VALUES (?, ?, '{"is_new":true}', 1)`, message, recipient.String())
 	return err
 }
 
-// AdoptDelivery stores a delivery that a sibling has begun, and requests its review.
-func (tx *Tx) AdoptDelivery(key DeliveryKey) error {
-	if err := tx.PutVerdict(key, ledger.Verdict{State: ledger.StatePending}); err != nil {
-		return err
+// PutDelivery stores a delivery without a decision, and requests its review.
+func (tx *Tx) PutDelivery(delivery Delivery) error {
+	if delivery.State == "" {
+		delivery.State = ledger.StatePending
 	}
-	return tx.RequestReview(key)
+	return tx.putDecision(delivery.DeliveryKey, ledger.Decision{Delivery: delivery.Delivery}, reviewAfterChange)
 }
 
-// PutVerdict stores the verdict on a delivery, which ends its review.
-func (tx *Tx) PutVerdict(key DeliveryKey, verdict ledger.Verdict) error {
-	_, err := tx.execute(`INSERT OR REPLACE INTO deliveries (message, contact, state, reason, is_queued, needs_lookup, review_at)
-		VALUES (?, ?, ?, ?, ?, ?, ?)`, key.Message, key.Contact.String(), string(verdict.State), verdict.Reason,
-		len(verdict.SendTo) > 0, verdict.NeedsLookup, encodeTime(verdict.ReviewAt))
-	return err
-}
-
-// ListDeliveries returns the deliveries of a message, or only the queued ones.
-func (tx *Tx) ListDeliveries(message int64, isQueuedOnly bool) ([]DeliveryKey, error) {
-	return listRows(tx, decodeDeliveryKey, "SELECT message, contact FROM deliveries WHERE message = ? AND (is_queued OR NOT ?)", message, isQueuedOnly)
-}
-
-// ListDueReviews returns up to limit deliveries whose facts have changed, or whose
-// review time has come or was computed on a clock that was ahead.
-func (tx *Tx) ListDueReviews(now time.Time, limit int) ([]DeliveryKey, error) {
-	return listRows(tx, decodeDeliveryKey, `
-		SELECT message, contact FROM deliveries WHERE review_at != 0 AND review_at <= ?1
-		UNION ALL SELECT message, contact FROM deliveries WHERE review_at != 0 AND review_at > ?2 LIMIT ?3`,
-		max(encodeTime(now), 1), encodeTime(now.Add(2*ledger.RepeatBackoff.Max)), limit)
-}
-
-// GetNextReviewTime returns the earliest review time, or zero if there is none.
-func (tx *Tx) GetNextReviewTime() (time.Time, error) {
-	milliseconds, _, err := getRow(tx, decodeColumn[int64], "SELECT review_at FROM deliveries WHERE review_at != 0 ORDER BY review_at LIMIT 1")
-	return decodeTime(milliseconds), err
-}
-
-// notifyIfReviewIsDue wakes the watcher for the reviews that triggers have requested.
-func (tx *Tx) notifyIfReviewIsDue() error {
-	if !tx.hasWritten || tx.HasNotified(TopicOutgoing) {
-		return nil
+// PutDecision stores the decision on a delivery, which ends its review, and notifies the watcher of its requests.
+func (tx *Tx) PutDecision(key DeliveryKey, decision ledger.Decision) error {
+	var reviewAt int64
+	if decision.NeedsQuery {
+		reviewAt = reviewByQuery
+	} else if !decision.ReviewAt.IsZero() {
+		reviewAt = encodeTime(decision.ReviewAt.Add(time.Millisecond - 1)) // Rounding down would make it due too early.
 	}
-	_, isDue, err := getRow(tx, decodeColumn[int], "SELECT 1 FROM deliveries WHERE review_at != 0 AND review_at = 1 LIMIT 1")
-	if isDue {
+	if len(decision.SendTo) > 0 {
 		tx.Notify(TopicOutgoing)
 	}
-	return err
+	if reviewAt != 0 {
+		tx.Notify(TopicQuery)
+	}
+	if decision.IsUnreached {
+		tx.Notify(TopicLookup)
+	}
+	if err := tx.putDecision(key, decision, reviewAt); err != nil || !decision.NeedsLookup {
+		return err
+	}
+	return tx.RequestLookup(key.Contact)
 }
 
-// requestReviewOfOpenDeliveries is for a change of the user's own relays.
-func (tx *Tx) requestReviewOfOpenDeliveries() error {
-	_, err := tx.execute("UPDATE deliveries INDEXED BY open_deliveries SET review_at = 1 WHERE " + isOpenDelivery)
+// putDecision writes nothing if the row is unchanged.
+func (tx *Tx) putDecision(key DeliveryKey, decision ledger.Decision, reviewAt int64) error {
+	record, err := encodeRecord(decision.Delivery)
 	if err != nil {
 		return err
 	}
-	// A dead destination may have counted as alive because of another relay's report.
-	_, err = tx.execute(`UPDATE deliveries SET review_at = 1 WHERE state = 'delivered' AND (message, contact) IN (
-		SELECT message, contact FROM attempts WHERE domain IN (
-			SELECT domain FROM destinations GROUP BY domain HAVING max(is_dead) AND min(down_since) = 0))`)
+	_, err = tx.execute(`INSERT INTO deliveries (message, contact, state, reason, record, is_queued, needs_lookup, review_at) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)
+		ON CONFLICT DO UPDATE SET (state, reason, record, is_queued, needs_lookup, review_at) = (?3, ?4, ?5, ?6, ?7, ?8)
+		WHERE (state, reason, record, is_queued, needs_lookup, review_at) != (?3, ?4, ?5, ?6, ?7, ?8)`,
+		key.Message, key.Contact.String(), string(decision.State), decision.Reason, record, len(decision.SendTo) > 0, decision.IsUnreached, reviewAt)
 	return err
+}
+
+// GetDelivery returns found = false for a message whose deliveries have all closed.
+func (tx *Tx) GetDelivery(key DeliveryKey) (delivery Delivery, found bool, err error) {
+	return getRow(tx, decodeDelivery, selectDeliveries+"WHERE message = ? AND contact = ?", key.Message, key.Contact.String())
+}
+
+// ListDeliveries returns the deliveries of a message, or only the queued ones, sorted by recipient.
+func (tx *Tx) ListDeliveries(message int64, isQueuedOnly bool) ([]Delivery, error) {
+	return listRows(tx, decodeDelivery, selectDeliveries+"WHERE message = ? AND (is_queued OR NOT ?) ORDER BY contact", message, isQueuedOnly)
+}
+
+// DeleteDelivery removes one delivery.
+func (tx *Tx) DeleteDelivery(key DeliveryKey) error {
+	_, err := tx.execute("DELETE FROM deliveries WHERE message = ? AND contact = ?", key.Message, key.Contact.String())
+	return err
+}
+
+// DeleteDeliveries removes the deliveries of a message to its recipients, of which none is open.
+func (tx *Tx) DeleteDeliveries(message int64) error {
+	_, err := tx.execute("DELETE FROM deliveries WHERE message = ? AND contact != ''", message)
+	return err
+}
+
+// ListUnconfirmedRecipients returns the recipients whose relays are not known to have message, and who may still get it.
+func (tx *Tx) ListUnconfirmedRecipients(message int64) ([]cert.Fingerprint, error) {
+	return listRows(tx, decodeColumn[cert.Fingerprint], "SELECT contact FROM deliveries WHERE message = ? AND contact != '' AND "+isUnconfirmedDelivery, message)
 }
 
 // ListQueuedMessages returns up to limit messages that await a submission: those that
@@ -116,64 +161,47 @@ func (tx *Tx) HasNewMessages() (bool, error) {
 	return len(ids) > 0, err
 }
 
-// DeliverySummary counts the deliveries of one message.
-type DeliverySummary struct {
-	// QueuedCount leaves out the repeats of refused deliveries.
-	Count, QueuedCount, RefusedCount, CancelledCount int
-	// Reason is that of a refused or cancelled delivery.
-	Reason string
+// ListChangedDeliveries returns up to limit deliveries whose facts have changed since their decision.
+func (tx *Tx) ListChangedDeliveries(limit int) ([]DeliveryKey, error) {
+	return listRows(tx, decodeDeliveryKey, "SELECT message, contact FROM deliveries WHERE review_at != 0 AND review_at = ? LIMIT ?", reviewAfterChange, limit)
 }
 
-// SummarizeDeliveries counts the deliveries of message.
-func (tx *Tx) SummarizeDeliveries(message int64) (DeliverySummary, error) {
-	summary, _, err := getRow(tx, func(row rowScanner) (s DeliverySummary, err error) {
-		err = row.Scan(&s.Count, &s.QueuedCount, &s.RefusedCount, &s.CancelledCount, &s.Reason)
-		return s, err
-	}, `SELECT count(*), count(*) FILTER (WHERE is_queued AND state = 'pending'), count(*) FILTER (WHERE state = 'refused'),
-			count(*) FILTER (WHERE state = 'cancelled'), coalesce(max(reason) FILTER (WHERE state IN ('refused', 'cancelled')), '')
-		FROM deliveries WHERE message = ?`, message)
-	return summary, err
+// ListDueDeliveries returns the deliveries that need a review or a query by now, or whose review time was computed on
+// a clock that was far ahead. includesUnconfirmed adds every open one without a valid receipt that is not queued.
+func (tx *Tx) ListDueDeliveries(now time.Time, includesUnconfirmed bool) ([]DeliveryKey, error) {
+	return listRows(tx, decodeDeliveryKey, `
+		SELECT message, contact FROM deliveries INDEXED BY deliveries_by_review WHERE review_at != 0 AND review_at <= ?1
+		UNION SELECT message, contact FROM deliveries INDEXED BY deliveries_by_review WHERE review_at != 0 AND review_at > ?2
+		UNION SELECT message, contact FROM deliveries INDEXED BY unconfirmed_deliveries WHERE ?3 AND `+isUnconfirmedDelivery+` AND NOT is_queued
+		ORDER BY 1, 2`, max(encodeTime(now), reviewByQuery), encodeTime(now.Add(ledger.MaxChatReviewDelay)), includesUnconfirmed)
 }
 
-// OpenDeliveries describes the messages that one recipient is still owed.
-type OpenDeliveries struct {
-	Contact cert.Fingerprint
-	Count   int
-	// NewestMessage is the newest of them, and Reason is that of the oldest with one.
-	NewestMessage int64
-	Reason        string
-	IsQueued      bool
+// GetNextReviewTime returns the earliest review time, or zero if there is none.
+func (tx *Tx) GetNextReviewTime() (time.Time, error) {
+	milliseconds, _, err := getRow(tx, decodeColumn[int64], "SELECT review_at FROM deliveries WHERE review_at != 0 ORDER BY review_at LIMIT 1")
+	return decodeTime(milliseconds), err
 }
 
-// ListOpenDeliveries returns an entry for each recipient who lacks a message. With
-// isLookupOnly, it counts only the deliveries that need a lookup.
-func (tx *Tx) ListOpenDeliveries(isLookupOnly bool) ([]OpenDeliveries, error) {
-	return listRows(tx, func(row rowScanner) (open OpenDeliveries, err error) {
-		err = row.Scan(&open.Contact, &open.Count, &open.NewestMessage, &open.IsQueued, &open.Reason)
-		return open, err
-	}, `SELECT contact, count(*), max(message), max(is_queued),
-			coalesce((SELECT reason FROM deliveries AS oldest INDEXED BY open_deliveries
-				WHERE oldest.contact = deliveries.contact AND `+isOpenDelivery+` AND reason != '' ORDER BY message LIMIT 1), '')
-		FROM deliveries INDEXED BY open_deliveries WHERE `+isOpenDelivery+" AND (needs_lookup OR NOT ?) GROUP BY contact", isLookupOnly)
-}
-
-// DeleteOldDeliveries forgets the delivered and cancelled deliveries of the messages
-// whose last submission was before cutoff, and the destinations that nothing refers to.
-// It keeps those that a death which is not known yet would reopen.
-func (tx *Tx) DeleteOldDeliveries(cutoff time.Time) error {
-	keys, err := listRows(tx, decodeDeliveryKey, `DELETE FROM deliveries
-		WHERE message <= (SELECT max(id) FROM messages) - ? AND state IN ('delivered', 'cancelled') AND NOT EXISTS (
-			SELECT 1 FROM attempts WHERE message = deliveries.message AND (submitted_at >= ? OR submitted_at + ? >= (
-				SELECT max(connected_at) FROM destinations WHERE domain = attempts.domain HAVING NOT max(is_dead))))
-			AND review_at != 1
-		RETURNING message, contact`, minTrackedMessages, encodeTime(cutoff), ledger.ReopenWindow.Milliseconds())
-	for _, key := range keys {
-		if err == nil {
-			err = tx.DeleteAttempts(key)
-		}
+// notifyIfReviewIsDue wakes the watcher for the reviews that triggers have requested.
+func (tx *Tx) notifyIfReviewIsDue() error {
+	if !tx.hasWritten || tx.HasNotified(TopicOutgoing|TopicQuery) {
+		return nil
 	}
-	if err == nil && len(keys) > 0 {
-		_, err = tx.execute("DELETE FROM destinations WHERE forwarded_all_at = 0 AND domain NOT IN (SELECT domain FROM attempts)")
+	changed, err := tx.ListChangedDeliveries(1)
+	if len(changed) > 0 {
+		tx.Notify(TopicOutgoing | TopicQuery)
 	}
+	return err
+}
+
+// requestReviewOfMessage also covers the cancelled deliveries of message.
+func (tx *Tx) requestReviewOfMessage(message int64) error {
+	_, err := tx.execute("UPDATE deliveries SET review_at = ? WHERE message = ?", reviewAfterChange, message)
+	return err
+}
+
+// requestReviewOfUnconfirmed is for a change of the user's own relays.
+func (tx *Tx) requestReviewOfUnconfirmed() error {
+	_, err := tx.execute("UPDATE deliveries INDEXED BY unconfirmed_deliveries SET review_at = ? WHERE "+isUnconfirmedDelivery, reviewAfterChange)
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
 )
@@ -39,7 +40,7 @@ func (tx *Tx) LoadDomains(domains ledger.Domains, names ...string) error {
 	return nil
 }
 
-// PutDomains stores reports that differ from the stored ones, and notifies the watcher.
+// PutDomains stores reports that differ from the stored ones, requests the reviews that they may change, and notifies the watcher.
 func (tx *Tx) PutDomains(changed ledger.Domains) error {
 	tx.Notify(TopicContact)
 	for name, domain := range changed {
@@ -51,5 +52,59 @@ func (tx *Tx) PutDomains(changed ledger.Domains) error {
 			return err
 		}
 	}
-	return nil
+	return tx.requestReviewOfDomains(changed)
+}
+
+// watchedContact is a contact with an open delivery.
+type watchedContact struct {
+	fingerprint string
+	addresses   []address.Address
+}
+
+// listWatchedContacts reads one index entry per contact, however many deliveries are open.
+func (tx *Tx) listWatchedContacts() ([]watchedContact, error) {
+	return listRows(tx, func(row rowScanner) (contact watchedContact, err error) {
+		var addresses string
+		err = row.Scan(&contact.fingerprint, &addresses)
+		contact.addresses = decodeAddresses(addresses)
+		return contact, err
+	}, `WITH RECURSIVE watched (previous) AS (
+			SELECT ''
+			UNION ALL SELECT (SELECT contact FROM deliveries INDEXED BY open_deliveries WHERE `+isOpenDelivery+` AND contact > previous ORDER BY contact LIMIT 1)
+			FROM watched WHERE previous IS NOT NULL)
+		SELECT fingerprint, addresses FROM watched CROSS JOIN contacts ON fingerprint = previous`)
+}
+
+// ListWatchedDomains returns the domains of the contacts with an open delivery, sorted.
+func (tx *Tx) ListWatchedDomains() (names []string, err error) {
+	contacts, err := tx.listWatchedContacts()
+	for _, contact := range contacts {
+		for _, listed := range contact.addresses {
+			names = append(names, listed.Domain())
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
+// requestReviewOfDomains skips the deliveries whose receipts stay valid, so that the restart of a relay rewrites no row.
+func (tx *Tx) requestReviewOfDomains(changed ledger.Domains) error {
+	isChanged := func(listed address.Address) bool {
+		_, found := changed[listed.Domain()]
+		return found
+	}
+	contacts, err := tx.listWatchedContacts()
+	for _, contact := range contacts {
+		if err != nil || !slices.ContainsFunc(contact.addresses, isChanged) {
+			continue
+		}
+		var deliveries []Delivery
+		deliveries, err = listRows(tx, decodeDelivery, selectDeliveries+"INDEXED BY open_deliveries WHERE contact = ? AND "+isOpenDelivery, contact.fingerprint)
+		for _, delivery := range deliveries {
+			if err == nil && (delivery.State != ledger.StateDelivered || isChanged(delivery.Receipt.Address) && !changed.IsReceiptValid(delivery.Receipt)) {
+				_, err = tx.execute("UPDATE deliveries SET review_at = ? WHERE message = ? AND contact = ?", reviewAfterChange, delivery.Message, contact.fingerprint)
+			}
+		}
+	}
+	return err
 }

@@ -37,13 +37,7 @@ func (tx *Tx) SetExpiry(message Message) error {
 	if _, err := tx.execute("UPDATE messages SET expires_at = ? WHERE id = ?", encodeTime(message.ExpiresAt), message.ID); err != nil {
 		return err
 	}
-	keys, err := tx.ListDeliveries(message.ID, false)
-	for _, key := range keys {
-		if err == nil {
-			err = tx.RequestReview(key)
-		}
-	}
-	if err != nil {
+	if err := tx.requestReviewOfMessage(message.ID); err != nil {
 		return err
 	}
 	return tx.SetMessageContent(message)

@@ -79,7 +79,7 @@ func (tx *Tx) PublishAccount(certificate []byte, mailboxes []Mailbox) error {
 		return nil
 	}
 	tx.NotifyWatcher()
-	return tx.requestReviewOfOpenDeliveries()
+	return tx.requestReviewOfUnconfirmed()
 }
 
 // GetOwnCertificate returns the certificate of the last PublishAccount.
@@ -146,7 +146,7 @@ func (tx *Tx) DeleteClosingMailbox(owner address.Address) error {
 	if err == nil {
 		_, err = tx.execute("DELETE FROM relays WHERE address NOT IN (SELECT address FROM mailboxes)")
 	}
-	return errors.Join(err, tx.requestReviewOfOpenDeliveries())
+	return errors.Join(err, tx.requestReviewOfUnconfirmed())
 }
 
 // ResetAcknowledgements forgets what the relays have confirmed to another device.

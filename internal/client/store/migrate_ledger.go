@@ -2,15 +2,9 @@ package store
 
 import (
 	"slices"
-	"time"
-
-	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/client/ledger"
-	"example.org/vostok/internal/format/cert"
 )
 
-// In deliveries, everything but the key caches a ledger.Verdict. review_at is 1 if
-// a fact has changed since.
+// ledgerSchema is that of schema version 3. migrateDeliveries replaces its attempts.
 const ledgerSchema = `
 DROP INDEX failed_deliveries;
 ALTER TABLE deliveries RENAME TO released_deliveries;
@@ -43,8 +37,6 @@ CREATE TABLE attempts (
 	domain       TEXT NOT NULL,
 	PRIMARY KEY (message, contact, address)
 ) STRICT, WITHOUT ROWID;
-CREATE INDEX open_attempts ON attempts (via, outcome) WHERE outcome IN ('submitted', 'delayed');
-CREATE INDEX attempts_by_domain ON attempts (domain, submitted_at);
 
 CREATE TABLE relays (
 	address       TEXT PRIMARY KEY,
@@ -54,16 +46,6 @@ CREATE TABLE relays (
 	epoch         TEXT NOT NULL,
 	incidents     TEXT NOT NULL
 ) STRICT, WITHOUT ROWID;
-
-CREATE TABLE destinations (
-	domain           TEXT NOT NULL,
-	via              TEXT NOT NULL,
-	down_since       INTEGER NOT NULL,
-	is_dead          INTEGER NOT NULL,
-	forwarded_all_at INTEGER NOT NULL,
-	PRIMARY KEY (domain, via)
-) STRICT, WITHOUT ROWID;
-CREATE INDEX down_destinations ON destinations (domain) WHERE down_since != 0;
 
 CREATE TABLE sibling_requests (
 	id     INTEGER PRIMARY KEY AUTOINCREMENT,
@@ -96,35 +78,31 @@ func migrateLedger(tx *Tx) error {
 	if err := tx.executeScript(ledgerSchema); err != nil {
 		return err
 	}
-	rows, err := listRows(tx, decodeReleasedDelivery, "SELECT message, contact, via, submitted_at, tried, failed, refused FROM released_deliveries")
+	attempts, err := listRows(tx, decodeVersion2Attempts, "SELECT message, contact, via, submitted_at, tried, failed, refused FROM released_deliveries")
 	if err != nil {
 		return err
 	}
-	for _, attempt := range slices.Concat(rows...) {
-		if err := tx.PutAttempt(attempt); err != nil {
+	for _, values := range slices.Concat(attempts...) {
+		if _, err := tx.execute("INSERT OR REPLACE INTO attempts VALUES (?1, ?2, ?3, ?4, '', ?5, ?6, ?5, ?7, 1, '')", values...); err != nil {
 			return err
 		}
 	}
 	return tx.executeScript("DROP TABLE released_deliveries")
 }
 
-func decodeReleasedDelivery(row rowScanner) (attempts []Attempt, err error) {
+// decodeVersion2Attempts returns the parameters of one row of attempts for each address that a delivery has tried.
+func decodeVersion2Attempts(row rowScanner) (attempts [][]any, err error) {
 	var message, submittedAt int64
 	var contact, via, tried, failed, refused string
 	err = row.Scan(&message, &contact, &via, &submittedAt, &tried, &failed, &refused)
-	instant := time.UnixMilli(submittedAt)
 	for _, to := range decodeAddresses(tried) {
-		attempt := ledger.NewAttempt(ledger.Attempt{}, to, address.Address(via), "", instant)
-		switch {
-		case slices.Contains(decodeAddresses(refused), to):
-			attempt.SetOutcome(ledger.OutcomeRefused, "refused", instant)
-		case slices.Contains(decodeAddresses(failed), to):
-			attempt.SetOutcome(ledger.OutcomeDelayed, "delayed", instant)
-		case via == "":
-			// The relay is gone, and what it may have lost was queued again.
-			attempt.SetOutcome(ledger.OutcomeAssumed, "", instant)
+		outcome, reason := "assumed", ""
+		if slices.Contains(decodeAddresses(refused), to) {
+			outcome, reason = "refused", "refused"
+		} else if slices.Contains(decodeAddresses(failed), to) {
+			outcome, reason = "delayed", "delayed"
 		}
-		attempts = append(attempts, Attempt{DeliveryKey{message, cert.Fingerprint(contact)}, attempt})
+		attempts = append(attempts, []any{message, contact, to.String(), via, submittedAt, outcome, reason})
 	}
 	return attempts, err
 }

@@ -18,11 +18,9 @@ const (
 var migrations = [schemaVersion][]func(*Tx) error{
 	2: {migrateChat, migrateRelease, migrateLedger},
 	3: {
-		migrateConnectionTimes,
+		migrateListArrival,
 		migrateMessageOrder,
 		migrateErasedMessages,
-		migrateForwardClaims,
-		migrateEarlierLists,
 		migrateInventoryRequest,
 	},
 	4: {
@@ -30,6 +28,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 		migrateGroups,
 		migrateStamps,
 		migrateLastFetch,
+		migrateDeliveries,
 	},
 }
 

@@ -51,7 +51,7 @@ type session struct {
 	reader *textproto.Reader
 	writer *bufio.Writer
 
-	canPipeline, canChunk bool
+	canPipeline, canChunk, takesIDs bool
 	// windowSize is the number of mails that may await their replies.
 	windowSize int
 	// usedAt is the end of the last batch.
@@ -73,6 +73,7 @@ func openSession(ctx context.Context, connection net.Conn, login api.Credentials
 		keywords := strings.Split(strings.ToUpper(extensions), "\n")
 		s.canPipeline = slices.Contains(keywords, "PIPELINING")
 		s.canChunk = s.canPipeline && slices.Contains(keywords, "CHUNKING")
+		s.takesIDs = slices.Contains(keywords, api.DeliveryIDKeyword)
 		_, err = s.runCommand("AUTH PLAIN " + base64.StdEncoding.EncodeToString([]byte("\x00"+login.Address.String()+"\x00"+login.Password)))
 		return err
 	})
@@ -176,7 +177,7 @@ func splitRecipients(mail Mail, err error) (lagging, others []address.Address) {
 			others = append(others, recipient)
 		}
 	}
-	if len(lagging) == 0 || !slices.ContainsFunc(others, func(to address.Address) bool { return !slices.Contains(mail.CopyRecipients, to) }) {
+	if len(lagging) == 0 || len(others) == 0 {
 		return nil, nil
 	}
 	return lagging, others
@@ -234,7 +235,11 @@ func (s *session) pipeline(write func(), read func() error) error {
 func (s *session) listEnvelopeCommands(mail Mail) []string {
 	commands := []string{"MAIL FROM:<" + s.sender.String() + ">"}
 	for _, recipient := range mail.Recipients {
-		commands = append(commands, "RCPT TO:<"+recipient.String()+">")
+		command := "RCPT TO:<" + recipient.String() + ">"
+		if id := mail.IDs[recipient]; s.takesIDs && !id.IsZero() {
+			command += " " + api.DeliveryIDKeyword + "=" + id.String()
+		}
+		commands = append(commands, command)
 	}
 	return commands
 }
@@ -273,14 +278,12 @@ func readEnvelopeResult(mail Mail, getReply func() (string, error)) (result Resu
 
 // readFinalReply completes result with the reply to the content.
 func (s *session) readFinalReply(result Result) (Result, error) {
-	reply, err := s.readReply()
+	_, err := s.readReply()
 	isFatal, err := classifyReply(err)
 	if isFatal {
 		return result, err
 	}
-	if result.Err = cmp.Or(result.Err, err); result.Err == nil {
-		result.Reply = reply
-	}
+	result.Err = cmp.Or(result.Err, err)
 	return result, nil
 }
 

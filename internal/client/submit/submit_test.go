@@ -128,7 +128,7 @@ func TestEachMailOfABatchHasItsOwnResult(t *testing.T) {
 		}
 		for index, test := range tests {
 			result := results[index]
-			if !errors.Is(result.Err, test.expected) || len(result.Refused) != strings.Count(test.recipientCodes, "550") || (result.Reply == "queued") != (test.expected == nil) {
+			if !errors.Is(result.Err, test.expected) || len(result.Refused) != strings.Count(test.recipientCodes, "550") {
 				t.Errorf("%q, %+v: result is %+v", extensions, test, result)
 			}
 		}
@@ -165,5 +165,16 @@ func TestTimeoutMeasuresProgress(t *testing.T) {
 				t.Errorf("%q: a silent server gave %v after %v", extensions, err, time.Since(start))
 			}
 		})
+	}
+}
+
+func TestDeliveryIDsGoOnlyToARelayThatOffersThem(t *testing.T) {
+	mail := newMail("250 251", 250, 100)
+	mail.IDs = map[address.Address]api.DeliveryID{mail.Recipients[0]: {1}}
+	for extension, parameter := range map[string]string{"XID": " XID=0100000000000000", "PIPELINING": ""} {
+		expected := []string{"RCPT TO:<250@relay.test>" + parameter, "RCPT TO:<251@relay.test>"}
+		if commands := (scriptedServer{extensions: extension}).openSession(t).listEnvelopeCommands(mail); !slices.Equal(commands[1:], expected) {
+			t.Errorf("with %s the commands are %q, expected %q", extension, commands[1:], expected)
+		}
 	}
 }

@@ -17,7 +17,13 @@ func (s *Submitter) submitThroughTunnel(ctx context.Context, owner address.Addre
 	if s.Tunnel == nil || len(mail.Raw) > api.MaxMessageRequestSize || len(mail.Recipients) > api.MaxMessageRequestRecipients {
 		return Result{}, false
 	}
-	body, err := json.Marshal(api.MessageRequest{Recipients: mail.Recipients, Message: mail.Raw})
+	request := api.MessageRequest{Recipients: mail.Recipients, Message: mail.Raw}
+	if len(mail.IDs) > 0 {
+		for _, recipient := range mail.Recipients {
+			request.DeliveryIDs = append(request.DeliveryIDs, mail.IDs[recipient])
+		}
+	}
+	body, err := json.Marshal(request)
 	if err != nil {
 		return Result{}, false
 	}
@@ -28,7 +34,7 @@ func (s *Submitter) submitThroughTunnel(ctx context.Context, owner address.Addre
 	}
 	switch reply.Code / 100 {
 	case 2:
-		return Result{Reply: reply.Text}, true
+		return Result{}, true
 	case 4, 5:
 		_, err = classifyReply(&replyError{reply.Code, reply.Text})
 		lagging, _ := splitRecipients(mail, err)

@@ -88,6 +88,9 @@ func generateSessionKey() []byte {
 // sealMessage encrypts signed, and returns it under the outer header of message.
 func sealMessage(message Message, signed, sessionKey []byte, version int, keyPackets ...[]byte) (_ []byte, err error) {
 	envelope := Envelope{From: message.From, MessageID: message.MessageID, Date: message.Date, IsChat: true, KeyPackets: keyPackets}
+	if message.Alias != "" {
+		envelope.MessageID, envelope.Date = message.Alias, message.getEncryptionTime()
+	}
 	if envelope.Payload, err = EncryptPayload(sessionKey, version, signed, rand.Reader); err != nil {
 		return nil, err
 	}

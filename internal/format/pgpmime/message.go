@@ -34,7 +34,9 @@ type Message struct {
 	To []address.Address
 	// MessageID has no angle brackets. See NewMessageID.
 	MessageID string
-	Date      time.Time
+	// Alias, unless empty, replaces MessageID in cleartext, and EncryptedAt then replaces Date there.
+	Alias string
+	Date  time.Time
 	// EncryptedAt is the time at which the recipients' keys must be valid, if that
 	// is later than Date. It is not transmitted.
 	EncryptedAt time.Time

@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/server"
 )
 
-func TestKnownIssueBlockKeepsAMessageFailedThatASiblingHasDelivered(t *testing.T) {
+func TestBlockClearsAFailureThatASiblingHasRepaired(t *testing.T) {
 	relays, laptop, bob := startChat(t, 2)
 	phone := laptop.linkSibling()
 	request := server.AccountRequest{Action: server.AccountBan, Address: bob.getFirstLogin().Address.String()}
@@ -29,5 +28,7 @@ func TestKnownIssueBlockKeepsAMessageFailedThatASiblingHasDelivered(t *testing.T
 	syncInTurn(laptop, phone, laptop)
 	messages, err := laptop.ListMessages(chat.MessageQuery{Contact: bob.Fingerprint()})
 	requireNoError(t, err)
-	knownissue.ExpectFailure(t, messages[0].State == chat.MessageStateSubmitted, "the delivered message is %s", messages[0].State)
+	if messages[0].State != chat.MessageStateSubmitted {
+		t.Errorf("the delivered message is %s", messages[0].State)
+	}
 }

@@ -1,0 +1,133 @@
+package outgoing
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/query"
+	"example.org/vostok/internal/client/store"
+)
+
+// QueryOptions say what QueryDeliveries asks beside the queries that are due.
+type QueryOptions struct {
+	// IsSurvey also asks for the state of each domain with an open delivery and of Domains, and tries the user's failing relays.
+	IsSurvey bool
+	Domains  []string
+	// IsForced ends the backoff of the deliveries without a valid receipt.
+	IsForced bool
+	// Messages, unless empty, limits the call to the messages with these IDs.
+	Messages []int64
+}
+
+// askedDelivery has the answers about a delivery whose ledger.Query.At was queriedAt.
+type askedDelivery struct {
+	queriedAt time.Time
+	answers   ledger.Answers
+}
+
+// inquiry is one request with the delivery of each of its questions.
+type inquiry struct {
+	query.Request
+	subjects []store.DeliveryKey
+	asked    map[store.DeliveryKey]askedDelivery
+}
+
+// QueryDeliveries makes the queries that are due, and stores the decisions. It submits nothing, and makes no
+// request unless there is something to ask. It returns the domains that it has asked about. The caller has fetched its mail.
+func (c *Service) QueryDeliveries(ctx context.Context, options QueryOptions) (ledger.Domains, error) {
+	domains, start := make(ledger.Domains), c.Clock.Now()
+	// The answers can change the state of a domain, which makes further deliveries due.
+	for ; ; options = (QueryOptions{Messages: options.Messages}) {
+		keys, err := profile.Read(c.Profile, func(tx *store.Tx) ([]store.DeliveryKey, error) { return tx.ListDueDeliveries(start, options.IsForced) })
+		if len(options.Messages) > 0 {
+			keys = slices.DeleteFunc(keys, func(key store.DeliveryKey) bool { return !slices.Contains(options.Messages, key.Message) })
+		}
+		if err != nil || len(keys) == 0 && !options.IsSurvey {
+			return domains, err
+		}
+		for ; len(keys) > 0 || options.IsSurvey; options.IsSurvey = false {
+			count := min(len(keys), maxReviewsPerTransaction)
+			reported, err := c.queryBatch(ctx, keys[:count], options)
+			if maps.Copy(domains, reported); err != nil {
+				return domains, err
+			}
+			keys = keys[count:]
+		}
+		// ListDueDeliveries would otherwise take every new review time for that of a wrong clock.
+		if now := c.Clock.Now(); now.Before(start) || now.Sub(start) > 24*time.Hour {
+			return domains, nil
+		}
+	}
+}
+
+func (c *Service) queryBatch(ctx context.Context, keys []store.DeliveryKey, options QueryOptions) (domains ledger.Domains, err error) {
+	var next inquiry
+	var needsRequest bool
+	err = c.Store.View(ctx, func(tx *store.Tx) error {
+		r, err := c.newReviewer(tx)
+		if err == nil {
+			next, err = r.prepareInquiry(keys, options)
+			needsRequest = len(next.Questions)+len(next.Domains) > 0 || options.IsSurvey && r.input.Facts.HasFailingRoute()
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if needsRequest {
+		result, err := query.Ask(ctx, c.Profile, next.Request)
+		if err != nil {
+			return nil, err
+		}
+		for index, answers := range result.Answers {
+			next.asked[next.subjects[index]].answers[next.Questions[index].Address] = answers
+		}
+		domains = result.Domains
+	}
+	if len(keys) == 0 {
+		return domains, nil
+	}
+	return domains, c.commitDecisions(context.WithoutCancel(ctx), keys, next.asked)
+}
+
+// prepareInquiry asks about each listed address of those of keys that need a query.
+func (r *reviewer) prepareInquiry(keys []store.DeliveryKey, options QueryOptions) (next inquiry, err error) {
+	next.asked, next.IncludesFailing, r.input.IsForced = make(map[store.DeliveryKey]askedDelivery), options.IsSurvey, options.IsForced
+	if options.IsSurvey {
+		if next.Domains, err = r.tx.ListWatchedDomains(); err != nil {
+			return next, err
+		}
+		next.Domains = append(next.Domains, options.Domains...)
+	}
+	return next, visitMessages(r.tx, keys, func(message store.Message, deliveries []store.Delivery) error {
+		decisions, err := r.decideDeliveries(message, deliveries)
+		for index, decision := range decisions {
+			if decision.NeedsQuery {
+				r.addQuestions(&next, message, deliveries[index])
+			}
+		}
+		return err
+	})
+}
+
+func (r *reviewer) addQuestions(next *inquiry, message store.Message, delivery store.Delivery) {
+	next.asked[delivery.DeliveryKey] = askedDelivery{delivery.Query.At, make(ledger.Answers)}
+	for _, location := range delivery.ListLocations() {
+		next.Domains = append(next.Domains, location.Domain())
+	}
+	// A draining relay may still have it in its queue or in its index of handovers.
+	var routes []profile.Address
+	for _, target := range delivery.Targets {
+		if delivery.Receipt.Position.Epoch == 0 && !slices.Contains(routes, target.Via) {
+			routes = append(routes, target.Via)
+		}
+	}
+	for _, listed := range r.contacts[delivery.Contact].addresses {
+		next.subjects = append(next.subjects, delivery.DeliveryKey)
+		next.Questions = append(next.Questions, query.Question{ListedAddress: listed, ID: r.deriveID(message, delivery.Contact, listed.Address), ExtraRoutes: routes})
+	}
+}

@@ -1,0 +1,36 @@
+# The device's rules for delivery queries
+
+## Problem
+
+A device inferred the loss of a message from tickets, gaps, lost periods and the claims of closing relays, by comparing
+the clocks of up to four hosts. 21 open bugs of chat had that cause. Only the sending device had a ticket, so its siblings assumed delivery from silence.
+
+The replacement asks the recipient's relay for an ID. A model checked its core before any product code was written. This entry has the
+rules in which the product differs from that model, each with the test that forced it.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| When is an absent delivery resent? | After 10 minutes, unless that address had given a receipt (the model) | Not built. A device that runs one `sync` after its own relay has lost the queue would send nothing, which it did before. |
+| | At once, unless a copy at a former address may still be forwarded | Chosen. A relay checks its queue before the destination, so `absent` at an address that was a target is certain. |
+| The lookup that belongs to a resend | Before it, with the resend waiting (the model) | Not built. One record relay that hangs would delay every resend. |
+| | Stored as a request in the same transaction | Chosen. It costs one needless copy if the contact has also moved unseen. |
+| A new address whose domain is down, or a full mailbox | Wait until it answers `absent` (the model) | Built, and failed `TestFailingTargetOfOneMoverReopensOnlyTheirChat`: a sender who was online for 30 minutes delivered 0 of 2 messages to a relay that was down for 3 hours, and 1 of 2 to a full mailbox. |
+| | Submit, and let the sender's relay queue it | Chosen. For a domain that is down only once per address, and only if the former address is dead too. |
+| The siblings' copy | Add it to each resend after a loss | Built, and failed `TestRepeatAfterARollbackHasTheSiblingsCopy`: the recipient had the message, so nothing was resent, and the sibling lacked it. |
+| | A delivery like any other, until `fetched` | Not built. It doubles the rows of a user with two devices, and a dead relay would repeat two weeks of copies that the comparison covers anyway. |
+| | A delivery until `stored` | Chosen. The sender fetches the copy too, so a later loss shows in its cursor. |
+| A relay that the sender has hidden from | Never ask it again, and close after 30 days | Not built. Closing by time lost 4,311 of 1.6 million deliveries in the model. |
+| | Mix the sender's salt into the IDs for that domain | Chosen. It needs no state, and costs one resend of what is open. |
+| A size refusal by the recipient's relay | Try each own relay once (the model) | Not built. It uploads up to 50 MiB in vain. |
+
+The first version stored review times rounded down to milliseconds. A delivery was then due for the query of the table, but not for the
+decision, and the loop never ended in virtual time. They are rounded up.
+
+## Cost
+
+A hidden move repeats the open deliveries to the mover, which the claims of a closing relay used to avoid (`TestFetchedChatIsSentOnceMoreAfterAHiddenMove`). The
+alternative is to upload IDs that the former relay knows, and so to let it find the new address.
+
+With 2,000 valid receipts for one contact, finding what to ask reads one row, and a restart of that relay rewrites none (`TestValidReceiptsCostNoRowsAndSurviveARestart`).
