@@ -79,9 +79,6 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 	}
 	previous := contact
 	setCertificate(&contact, merged)
-	if isContact && contact.Version > previous.Version && source != SourceDevice {
-		contact.ListReceivedAt = c.Clock.Now()
-	}
 	if edit != nil {
 		edit(&contact)
 	}

@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/query"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 )
@@ -29,9 +29,9 @@ const (
 )
 
 // surveyDeliveries reads the state of every watched domain, and makes the queries that are due.
-// isForced adds every delivery without a valid receipt.
-func (c *Client) surveyDeliveries(ctx context.Context, isForced bool) (ledger.Domains, error) {
-	return c.Outgoing.QueryDeliveries(ctx, outgoing.QueryOptions{IsSurvey: true, IsForced: isForced})
+func (c *Client) surveyDeliveries(ctx context.Context, options outgoing.QueryOptions) (ledger.Domains, error) {
+	options.IsSurvey = true
+	return c.Outgoing.QueryDeliveries(ctx, options)
 }
 
 // ConfirmDeliveries is the method of package client.
@@ -54,10 +54,10 @@ func (c *Client) ConfirmDeliveries(ctx context.Context, messages []chat.Message)
 		if len(unconfirmed) == 0 || !canAsk || clock.System().Sleep(ctx, delay) != nil {
 			return messages, nil
 		}
-		domains, err := c.Outgoing.QueryDeliveries(ctx, outgoing.QueryOptions{IsForced: true, Messages: unconfirmed})
-		c.LogFailure(ctx, "query deliveries", err)
-		// A stock relay reports on no domain.
-		canAsk = err == nil && slices.ContainsFunc(slices.Collect(maps.Values(domains)), func(domain ledger.Domain) bool { return domain.State != api.DomainUnknown })
+		_, err := c.Outgoing.QueryDeliveries(ctx, outgoing.QueryOptions{IsForced: true, IsUnverified: true, Messages: unconfirmed})
+		if canAsk = err == nil; !errors.Is(err, query.ErrStockRelay) {
+			c.LogFailure(ctx, "query deliveries", err)
+		}
 	}
 }
 
@@ -103,7 +103,10 @@ func (s *queryScheduler) reconcile(ctx context.Context) (time.Time, error) {
 	isForced := c.needsSurvey.Swap(false) || start.Before(s.lastPass)
 	var domains ledger.Domains
 	if s.lastPass = start; isForced || !s.nextSurvey.After(start) {
-		if domains, err = c.surveyDeliveries(ctx, isForced); err == nil {
+		if err := c.retryStockRelays(ctx, facts); err != nil {
+			return time.Time{}, err
+		}
+		if domains, err = c.surveyDeliveries(ctx, outgoing.QueryOptions{IsForced: isForced}); err == nil {
 			s.nextSurvey, s.surveyCount = c.Clock.Now().Add(surveyBackoff.Delay(s.surveyCount)), s.surveyCount+1
 			err = c.pollIncidents(ctx)
 		} else if isForced {
@@ -124,6 +127,21 @@ func (s *queryScheduler) reconcile(ctx context.Context) (time.Time, error) {
 	next, err := profile.Read(c.Profile, (*store.Tx).GetNextReviewTime)
 	earliest := c.Clock.Now().Add(time.Duration(float64(minRealQueryInterval) * c.Clock.Scale()))
 	return slices.MaxFunc([]time.Time{clock.Earliest(next, s.nextSurvey), earliest}, time.Time.Compare), errors.Join(err, c.Chat.RepeatEarlyEdits(ctx))
+}
+
+// retryStockRelays ends the failure of each relay that is not known to answer queries, if Run is connected to its
+// mailbox. No survey could show that it works again.
+func (c *Client) retryStockRelays(ctx context.Context, facts ledger.Facts) error {
+	if !facts.HasFailingRoute() {
+		return nil
+	}
+	own, err := profile.Read(c.Profile, profile.GetOwnCertificate)
+	for _, route := range facts.ListRoutes("") {
+		if _, isFollowed := c.followedMailboxes.Load(route); err == nil && isFollowed && !own.IsFlagged(route) {
+			err = c.RecordRelayResult(ctx, route, nil)
+		}
+	}
+	return err
 }
 
 // recordState restarts the backoff of the surveys when an outage starts.

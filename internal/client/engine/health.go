@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/hedge"
@@ -68,8 +69,7 @@ func (c *Client) inspectRelays(ctx, requestCtx context.Context) (inspection, err
 	}
 	requests.Go(func() {
 		// Its failure is that of the relays, which the other requests report.
-		_, err := c.surveyDeliveries(requestCtx, true)
-		c.LogFailure(requestCtx, "query deliveries", err)
+		_, _ = c.surveyDeliveries(requestCtx, outgoing.QueryOptions{IsForced: true, IsUnverified: true})
 	})
 	requests.Wait()
 

@@ -56,9 +56,5 @@ func (c *Client) applyMail(tx *store.Tx, mailbox profile.Address, incoming *chat
 			err = &contentError{uid: incoming.UID, cause: err}
 		}
 	}()
-	if err := c.applyContent(tx, mailbox, incoming); err != nil || incoming.Received == nil || incoming.Received.Certificate == nil || incoming.ArrivedAt.IsZero() {
-		return err
-	}
-	certificate := incoming.Received.Certificate
-	return tx.RecordListArrival(certificate.Fingerprint(), certificate.RelayList().Version, incoming.ArrivedAt)
+	return c.applyContent(tx, mailbox, incoming)
 }

@@ -68,7 +68,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	}
 	var queryErr error
 	if pass.hasReadCurrentMailbox() {
-		_, queryErr = c.surveyDeliveries(ctx, true)
+		_, queryErr = c.surveyDeliveries(ctx, outgoing.QueryOptions{IsForced: true})
 	}
 	if err := errors.Join(c.DropRelayFailure(ctx, "query deliveries", queryErr), c.Chat.RepeatEarlyEdits(ctx)); err != nil {
 		return err

@@ -311,8 +311,8 @@ func (d *decider) scheduleQuery() {
 
 // deriveState sets State, Reason and IsUnreached for a delivery that is not known to have arrived.
 func (d *decider) deriveState() {
-	if d.hasValidReceipt() && d.AbsentSince.IsZero() {
-		d.State, d.Reason = StateDelivered, "" // A recheck is under way.
+	if d.hasValidReceipt() && d.AbsentSince.IsZero() && d.Reason == "" {
+		d.State = StateDelivered // A recheck is under way.
 		return
 	}
 	d.State = StatePending

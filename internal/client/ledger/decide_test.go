@@ -130,6 +130,12 @@ func TestDecide(t *testing.T) {
 		{"a clock that is set back makes the recheck due", func(s *scenario) { s.storeDelivery(); s.advanceClock(-day); s.decideAgain() },
 			outcome{state: StateDelivered, needsQuery: true}},
 		{"absent at a recheck causes a resend", func(s *scenario) { s.storeDelivery(); s.advanceClock(15 * day); s.applyAnswers(absent) }, resent},
+		{"a mailbox that is gone at a recheck causes lookups", func(s *scenario) {
+			s.storeDelivery()
+			s.advanceClock(15 * day)
+			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseNoMailbox))
+			s.decideAgain()
+		}, unreached},
 		{"a rollback causes a resend", func(s *scenario) {
 			s.storeDelivery()
 			s.input.Domains[old.Domain()] = rolledBackDomain

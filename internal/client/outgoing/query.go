@@ -19,6 +19,8 @@ type QueryOptions struct {
 	Domains  []string
 	// IsForced ends the backoff of the deliveries without a valid receipt.
 	IsForced bool
+	// IsUnverified is as in query.Request.
+	IsUnverified bool
 	// Messages, unless empty, limits the call to the messages with these IDs.
 	Messages []int64
 }
@@ -37,11 +39,11 @@ type inquiry struct {
 }
 
 // QueryDeliveries makes the queries that are due, and stores the decisions. It submits nothing, and makes no
-// request unless there is something to ask. It returns the domains that it has asked about. The caller has fetched its mail.
+// request unless there is something to ask. It returns the domains that it has asked about.
 func (c *Service) QueryDeliveries(ctx context.Context, options QueryOptions) (ledger.Domains, error) {
 	domains, start := make(ledger.Domains), c.Clock.Now()
 	// The answers can change the state of a domain, which makes further deliveries due.
-	for ; ; options = (QueryOptions{Messages: options.Messages}) {
+	for ; ; options = (QueryOptions{IsUnverified: options.IsUnverified, Messages: options.Messages}) {
 		keys, err := profile.Read(c.Profile, func(tx *store.Tx) ([]store.DeliveryKey, error) { return tx.ListDueDeliveries(start, options.IsForced) })
 		if len(options.Messages) > 0 {
 			keys = slices.DeleteFunc(keys, func(key store.DeliveryKey) bool { return !slices.Contains(options.Messages, key.Message) })
@@ -97,7 +99,7 @@ func (c *Service) queryBatch(ctx context.Context, keys []store.DeliveryKey, opti
 // prepareInquiry asks about each listed address of those of keys that need a query.
 func (r *reviewer) prepareInquiry(keys []store.DeliveryKey, options QueryOptions) (next inquiry, err error) {
 	next.asked, next.IncludesFailing, r.input.IsForced = make(map[store.DeliveryKey]askedDelivery), options.IsSurvey, options.IsForced
-	if options.IsSurvey {
+	if next.IsUnverified = options.IsUnverified; options.IsSurvey {
 		if next.Domains, err = r.tx.ListWatchedDomains(); err != nil {
 			return next, err
 		}
@@ -119,15 +121,14 @@ func (r *reviewer) addQuestions(next *inquiry, message store.Message, delivery s
 	for _, location := range delivery.ListLocations() {
 		next.Domains = append(next.Domains, location.Domain())
 	}
-	// A draining relay may still have it in its queue or in its index of handovers.
-	var routes []profile.Address
-	for _, target := range delivery.Targets {
-		if delivery.Receipt.Position.Epoch == 0 && !slices.Contains(routes, target.Via) {
-			routes = append(routes, target.Via)
-		}
-	}
 	for _, listed := range r.contacts[delivery.Contact].addresses {
-		next.subjects = append(next.subjects, delivery.DeliveryKey)
-		next.Questions = append(next.Questions, query.Question{ListedAddress: listed, ID: r.deriveID(message, delivery.Contact, listed.Address), ExtraRoutes: routes})
+		question := query.Question{ListedAddress: listed, ID: r.deriveID(message, delivery.Contact, listed.Address)}
+		// A draining relay may still have it in its queue or in its index of handovers. It learns no other address of the recipient.
+		for _, target := range delivery.Targets {
+			if target.Address == listed.Address && delivery.Receipt.Position.Epoch == 0 {
+				question.ExtraRoutes = []profile.Address{target.Via}
+			}
+		}
+		next.Questions, next.subjects = append(next.Questions, question), append(next.subjects, delivery.DeliveryKey)
 	}
 }

@@ -103,9 +103,10 @@ func (r *route) classifyFailure(err error) *ledger.Answer {
 		return nil
 	case isRefusal && refusal.Code == api.CodeRateLimited:
 		return &ledger.Answer{Via: r.mailbox.Address, DeliveryAnswer: api.DeliveryAnswer{Status: api.DeliveryRetryAfter, RetryAfter: refusal.RetryAfter}}
+	case r.isFlagged || !r.state.FailingSince.IsZero(): // Any web server may answer in place of a dead relay.
+		return nil
 	// A stock relay states no epoch at the login, and may have no web server. An earlier release does not know the path.
-	case errors.Is(err, api.ErrUnsupported), isRefusal && (refusal.Code == api.CodeNotFound || refusal.Code == api.CodeInvalidRequest),
-		!isRefusal && r.state.Epoch == "" && r.state.FailingSince.IsZero():
+	case errors.Is(err, api.ErrUnsupported), isRefusal && (refusal.Code == api.CodeNotFound || refusal.Code == api.CodeInvalidRequest), !isRefusal && r.state.Epoch == "":
 		r.isStock = true
 		return &ledger.Answer{Via: r.mailbox.Address, IsStock: true}
 	}

@@ -25,6 +25,9 @@ const (
 	failingRelayTimeout = time.Second
 )
 
+// ErrStockRelay is the error for Request.IsUnverified.
+var ErrStockRelay = errors.New("a relay of the user answers no queries")
+
 var errStraggler = errors.New("no answer in time, while another relay answered")
 
 // Question asks whether the mailbox of an address has one delivery.
@@ -43,6 +46,9 @@ type Request struct {
 	Questions []Question
 	// IncludesFailing also asks the relays that failed last time. Otherwise that happens only if none works.
 	IncludesFailing bool
+	// IsUnverified is for a caller that has not just logged in to its mailboxes. A stock relay then cannot be
+	// told from a web page in place of a dead relay, and causes ErrStockRelay.
+	IsUnverified bool
 }
 
 // Result is what the relays have said.
@@ -57,6 +63,8 @@ type Result struct {
 type route struct {
 	mailbox store.Mailbox
 	state   store.RelayState
+	// isFlagged is true if the user's own list says that the relay answers queries.
+	isFlagged bool
 	// indexes selects the questions for this relay, and answers has one element for each.
 	indexes []int
 	answers []ledger.Answer
@@ -84,6 +92,9 @@ func Ask(ctx context.Context, c *profile.Profile, request Request) (Result, erro
 	}
 	askRoutes(ctx, c, routes, request.Questions, result.Domains)
 
+	if request.IsUnverified && slices.ContainsFunc(routes, func(r *route) bool { return r.isStock }) {
+		return result, ErrStockRelay
+	}
 	var failures []error
 	hasAnswer := false
 	for _, route := range routes {
@@ -111,15 +122,16 @@ func Ask(ctx context.Context, c *profile.Profile, request Request) (Result, erro
 
 func planRoutes(tx *store.Tx, request Request) (routes []*route, err error) {
 	facts, factsErr := tx.LoadFacts()
+	own, certificateErr := profile.GetOwnCertificate(tx)
 	mailboxes, err := tx.ListMailboxes()
-	if err := errors.Join(factsErr, err); err != nil {
+	if err := errors.Join(factsErr, certificateErr, err); err != nil {
 		return nil, err
 	}
 	for _, mailbox := range mailboxes {
 		if mailbox.Closing || !facts.IsWorking(mailbox.Address) && (mailbox.Draining || facts.HasWorkingRoute() && !request.IncludesFailing) {
 			continue
 		}
-		next := &route{mailbox: mailbox}
+		next := &route{mailbox: mailbox, isFlagged: own.IsFlagged(mailbox.Address)}
 		for index, question := range request.Questions {
 			if !mailbox.Draining || slices.Contains(question.ExtraRoutes, mailbox.Address) {
 				next.indexes = append(next.indexes, index)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
@@ -64,6 +65,24 @@ func TestMergeReports(t *testing.T) {
 		actual, isChanged := mergeReports(test.routes, ledger.Domains{"other.test": {State: api.DomainUp, Lineage: stored}})["other.test"]
 		if isChanged != (test.expected != nil) || isChanged && !reflect.DeepEqual(actual, *test.expected) {
 			t.Errorf("%s: the change is %+v (%t), expected %+v", name, actual, isChanged, test.expected)
+		}
+	}
+}
+
+func TestOnlyAWorkingUnflaggedRelayCountsAsStock(t *testing.T) {
+	for name, test := range map[string]struct {
+		route    route
+		err      error
+		expected bool
+	}{
+		"no web server":             {route{}, errStraggler, true},
+		"earlier release":           {route{state: store.RelayState{Epoch: "1"}}, api.ErrUnsupported, true},
+		"outage":                    {route{state: store.RelayState{Epoch: "1"}}, errStraggler, false},
+		"outage before first login": {route{isFlagged: true}, errStraggler, false},
+		"web page of a dead relay":  {route{state: store.RelayState{FailingSince: time.Unix(1, 0)}}, api.ErrUnsupported, false},
+	} {
+		if answer := test.route.classifyFailure(test.err); (answer != nil && answer.IsStock) != test.expected {
+			t.Errorf("%s: the answer is %+v, expected IsStock = %t", name, answer, test.expected)
 		}
 	}
 }

@@ -14,7 +14,7 @@ const (
 	maxCachedCertificateSize = 16 << 10
 )
 
-const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, name_revision, block_revision, bio, deleted_at, described_at, list_received_at"
+const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, name_revision, block_revision, bio, deleted_at, described_at"
 
 // Contact is a row of the address book.
 type Contact struct {
@@ -42,18 +42,6 @@ type Contact struct {
 	// DescribedAt is the contact's own date of the newest message or card that has given their
 	// address and name.
 	DescribedAt time.Time
-	// ListReceivedAt is when Version first reached a mailbox of the user or this device. It
-	// is zero if that is unknown.
-	ListReceivedAt time.Time
-}
-
-// GetMoveTime returns the time by which the contact has ordered the drains of their list. A
-// device can stop after dating a list, but it orders them before it announces the list.
-func (c Contact) GetMoveTime() time.Time {
-	if signedAt := time.Unix(int64(c.Version), 0); signedAt.After(c.ListReceivedAt) {
-		return signedAt
-	}
-	return c.ListReceivedAt
 }
 
 // IsDeleted reports whether the contact was deleted and has not been seen since.
@@ -70,11 +58,10 @@ func (c Contact) OrderAfterDeletion(seenAt time.Time) time.Time {
 
 func decodeContact(row rowScanner) (contact Contact, err error) {
 	var addresses, formerAddresses string
-	var lastSeen, deletedAt, describedAt, listReceivedAt int64
+	var lastSeen, deletedAt, describedAt int64
 	err = row.Scan(&contact.Fingerprint, &contact.Name, &addresses, &formerAddresses,
 		&contact.Version, &lastSeen, &contact.Blocked, &contact.Certificate, &contact.NameRevision, &contact.BlockRevision,
-		&contact.Bio, &deletedAt, &describedAt, &listReceivedAt)
-	contact.ListReceivedAt = decodeTime(listReceivedAt)
+		&contact.Bio, &deletedAt, &describedAt)
 	contact.Addresses, contact.FormerAddresses = decodeAddresses(addresses), decodeAddresses(formerAddresses)
 	contact.LastSeen, contact.DeletedAt, contact.DescribedAt = decodeTime(lastSeen), decodeTime(deletedAt), decodeTime(describedAt)
 	return contact, err
@@ -96,20 +83,13 @@ func (tx *Tx) PutContact(contact Contact) error {
 	if err := tx.notifyOfContact(contact); err != nil {
 		return err
 	}
-	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13, ?14)
+	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13)
 		ON CONFLICT (fingerprint) DO UPDATE
 		SET name = ?2, addresses = ?3, former_addresses = ?4, version = ?5, last_seen = ?6, blocked = ?7, certificate = ?8,
-			name_revision = ?9, block_revision = ?10, bio = ?11, deleted_at = ?12, described_at = ?13, list_received_at = ?14`,
+			name_revision = ?9, block_revision = ?10, bio = ?11, deleted_at = ?12, described_at = ?13`,
 		contact.Fingerprint.String(), contact.Name, encodeAddresses(contact.Addresses), encodeAddresses(contact.FormerAddresses),
 		contact.Version, encodeTime(contact.LastSeen), contact.Blocked, contact.Certificate, contact.NameRevision, contact.BlockRevision,
-		contact.Bio, encodeTime(contact.DeletedAt), encodeTime(contact.DescribedAt), encodeTime(contact.ListReceivedAt))
-	return err
-}
-
-// RecordListArrival lowers a contact's ListReceivedAt to arrivedAt, if their list has version.
-func (tx *Tx) RecordListArrival(fingerprint cert.Fingerprint, version uint32, arrivedAt time.Time) error {
-	_, err := tx.execute("UPDATE contacts SET list_received_at = ?3 WHERE fingerprint = ?1 AND version = ?2 AND list_received_at > ?3",
-		fingerprint.String(), version, encodeTime(arrivedAt))
+		contact.Bio, encodeTime(contact.DeletedAt), encodeTime(contact.DescribedAt))
 	return err
 }
 

@@ -135,9 +135,6 @@ type MessageDetails struct {
 	// message carries, unless GossipsAll is set.
 	Gossip     []cert.Fingerprint `json:"gossip,omitempty"`
 	GossipsAll bool               `json:"gossips_all,omitempty"`
-	// CopyArrivedAt is when a sibling's copy reached a mailbox, on that relay's clock. It is zero if
-	// the account had no other mailbox than that of the submission.
-	CopyArrivedAt time.Time `json:"copy_arrived_at,omitzero"`
 	// GroupState is the group at the writing of an outgoing notice of a removal.
 	GroupState *group.Group `json:"group_state,omitempty"`
 }

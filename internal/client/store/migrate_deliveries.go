@@ -31,6 +31,7 @@ DROP TRIGGER IF EXISTS keep_earlier_list;
 DROP TRIGGER IF EXISTS delete_earlier_lists;
 DROP TABLE IF EXISTS earlier_lists;
 DROP TABLE IF EXISTS destinations;
+ALTER TABLE contacts DROP COLUMN list_received_at;
 DELETE FROM state WHERE name IN ('last_adopted', 'claim_clock_lead') OR name GLOB 'restore_noticed_at *';
 `
 
