@@ -113,6 +113,15 @@ func BeginEpochAfter(tx *store.Tx, lostSkip uint64) (uidSkip uint64, err error) 
 	return current.uidSkip, current.saveWithNewID(tx)
 }
 
+// ContinueAbove is BeginEpochAfter, unless an epoch has already skipped far enough beyond lostSkip.
+func ContinueAbove(tx *store.Tx, lostSkip uint64) error {
+	current, err := loadEpoch(tx)
+	if err == nil && current.uidSkip < lostSkip+minUIDSkip {
+		_, err = BeginEpochAfter(tx, lostSkip)
+	}
+	return err
+}
+
 // RaiseUIDSkip makes every mailbox continue as if the epochs had skipped at least uidSkip UIDs.
 // No Service may be using the store.
 func RaiseUIDSkip(tx *store.Tx, uidSkip uint64) error {

@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/relay/backup"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/witness"
 )
 
 const (
@@ -221,7 +222,7 @@ func prepareRestoredStore(ctx context.Context, directory string, history restore
 	// An empty position detaches the store from the cluster that it came from.
 	err = errors.Join(database.GetDisk().ResetLog(nil, 0, 0), database.Update(ctx, func(tx *store.Tx) (err error) {
 		uidSkip, err = mailbox.BeginEpochAfter(tx, recordedSkip)
-		return err
+		return errors.Join(err, witness.MarkTakeover(tx))
 	}))
 	summary.IsRecorded = err == nil && history.saveUIDSkip(config.Domain, uidSkip)
 	return err

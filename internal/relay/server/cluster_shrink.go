@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
+	"example.org/vostok/internal/relay/witness"
 )
 
 const (
@@ -122,7 +123,7 @@ func DetachWithOptions(ctx context.Context, directory string, options Options, n
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(database.Update(ctx, mailbox.BeginEpoch), database.Close()); err != nil {
+	if err := errors.Join(database.Update(ctx, mailbox.BeginEpoch), database.Update(ctx, witness.MarkTakeover), database.Close()); err != nil {
 		return err
 	}
 	return removeMembership(config)

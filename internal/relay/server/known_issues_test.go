@@ -35,7 +35,8 @@ func TestKnownIssueRestoreLocksOutAChosenName(t *testing.T) {
 	knownissue.ExpectFailure(t, err == nil, "the owner's login returned %v", err)
 }
 
-func TestKnownIssueRestoreWithoutItsRecordLowersUIDs(t *testing.T) {
+// No other relay can be the witness.
+func TestKnownIssueRestoreWithoutItsRecordOrAWitnessLowersUIDs(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	alice, historyDirectory := relays.CreateAccount(0), t.TempDir()
@@ -48,7 +49,8 @@ func TestKnownIssueRestoreWithoutItsRecordLowersUIDs(t *testing.T) {
 	knownissue.ExpectFailure(t, after.UID >= before.UID, "the cursor went from %+v to %+v", before, after)
 }
 
-func TestKnownIssueCopyFromBeforeTheGrowthServesAlone(t *testing.T) {
+// No other relay can be the witness.
+func TestKnownIssueCopyFromBeforeTheGrowthServesWithoutAWitness(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	login, directory, copyDirectory := relays.CreateAccount(0), relays.Config(0).Directory, t.TempDir()

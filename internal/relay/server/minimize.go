@@ -25,6 +25,7 @@ import (
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/uptime"
+	"example.org/vostok/internal/relay/witness"
 )
 
 // minimalRetention is how long a minimal relay waits for a user to return.
@@ -161,7 +162,7 @@ func (m *minimization) run(target offlineRelay) (err error) {
 		return target.store.Update(m.ctx, func(tx *store.Tx) error {
 			account.RetireUnknownAddresses(tx)
 			epoch, err := mailbox.LoadEpochID(reader)
-			return errors.Join(err, shutdown.CopyNotice(reader, tx), federation.CopyMarks(reader, tx), uptime.CopyHistory(reader, epoch, tx))
+			return errors.Join(err, shutdown.CopyNotice(reader, tx), witness.CopyState(reader, tx), federation.CopyMarks(reader, tx), uptime.CopyHistory(reader, epoch, tx))
 		})
 	})
 	if err != nil {

@@ -88,6 +88,8 @@ type Server struct {
 	lifecycleMutex sync.Mutex
 	closeOnce      sync.Once
 	closeErr       error
+	// stopCause is set by a service that has stopped the relay.
+	stopCause atomic.Pointer[error]
 }
 
 // Start opens the store and returns once the relay accepts connections. ctx
@@ -145,6 +147,9 @@ func (s *Server) startAlone(ctx context.Context) (err error) {
 		return err
 	}
 	go s.stopAfterFailure(s.store)
+	if err := s.checkWitnesses(ctx); err != nil {
+		return err
+	}
 	if err := s.bindSockets(); err != nil {
 		return err
 	}
@@ -202,6 +207,9 @@ func (s *Server) Close() error {
 		defer s.background.Wait()
 		defer s.markDone()
 		errs := []error{s.closeErr}
+		if cause := s.stopCause.Load(); cause != nil {
+			errs = append(errs, *cause)
+		}
 		if s.admin != nil {
 			errs = append(errs, s.admin.Close())
 		}

@@ -108,6 +108,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 	for name, run := range map[string]func(context.Context) error{
 		"certificate": s.attachACME(ctx),
 		"uptime":      func(ctx context.Context) error { return uptime.Run(ctx, s.store, set.history, s.options.Logger) },
+		"witness":     s.newWitnessTask(set),
 		"retention":   set.mailboxes.Run,
 		"queue":       set.queue.Run,
 		"notices":     func(ctx context.Context) error { return set.receiver.RunNotices(ctx, set.peers) },

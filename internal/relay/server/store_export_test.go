@@ -1,0 +1,26 @@
+package server
+
+import (
+	"context"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/store"
+)
+
+// GetStore returns the store of the running services.
+func (s *Server) GetStore() (database *store.Store) {
+	_ = s.useServices(func(*services) error {
+		database = s.store
+		return nil
+	})
+	return database
+}
+
+// ReadWitnessedGeneration returns the generation of this relay's store that the relay at domain has, or 0.
+func (s *Server) ReadWitnessedGeneration(ctx context.Context, client *api.Client, domain string) uint64 {
+	sealed, err := client.GetRecord(ctx, domain, witness.Options{Secret: s.signer.GetIssuerKey()}.GetRecordKey())
+	if err != nil || sealed == nil {
+		return 0
+	}
+	return sealed.Sequence
+}

@@ -1,0 +1,65 @@
+package witness
+
+import (
+	"slices"
+
+	"example.org/vostok/internal/relay/store"
+)
+
+const tableWitness, stateVersion = store.TableRelay + 1, 1
+
+// state is the relay's own row.
+type state struct {
+	generation uint64
+	witnesses  []string
+	// isTakingOver is set from MarkTakeover until every witness has a generation of this store.
+	isTakingOver bool
+}
+
+func loadState(reader store.Reader) (s state, _ error) {
+	value, found, err := reader.Get(store.NewKey(tableWitness))
+	if err != nil || !found {
+		return s, err
+	}
+	row := store.NewDecoder(value, stateVersion)
+	s.generation, s.isTakingOver = row.ReadUint(), row.ReadBool()
+	for range row.ReadCount() {
+		s.witnesses = append(s.witnesses, row.ReadString())
+	}
+	return s, row.Finish()
+}
+
+func (s *state) save(tx *store.Tx) {
+	row := store.NewEncoder(stateVersion).PutUint(s.generation).PutBool(s.isTakingOver).PutUint(uint64(len(s.witnesses)))
+	for _, domain := range s.witnesses {
+		row.PutString(domain)
+	}
+	tx.Set(store.NewKey(tableWitness), row.Bytes())
+}
+
+// addWitnesses takes the first of candidates, up to witnessCount in all.
+func (s *state) addWitnesses(candidates []string) {
+	for _, domain := range candidates {
+		if len(s.witnesses) < witnessCount && !slices.Contains(s.witnesses, domain) {
+			s.witnesses = append(s.witnesses, domain)
+		}
+	}
+}
+
+// MarkTakeover records that the operator has chosen this store to replace every other copy, as by a restore.
+func MarkTakeover(tx *store.Tx) error {
+	current, err := loadState(tx)
+	if current.isTakingOver = true; err == nil {
+		current.save(tx)
+	}
+	return err
+}
+
+// CopyState makes the store of tx continue the generations of source.
+func CopyState(source store.Reader, tx *store.Tx) error {
+	current, err := loadState(source)
+	if err == nil {
+		current.save(tx)
+	}
+	return err
+}

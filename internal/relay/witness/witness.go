@@ -1,0 +1,248 @@
+// Package witness tells a relay that its disk is an old copy, which the disk itself cannot show.
+//
+// The relay keeps a signed record with a generation on up to three other relays, its witnesses.
+// [Run] commits each generation to the store before it publishes it, so a witness has a greater
+// one only if the store is an old copy. [Check] looks for that before a one-node relay serves.
+// A witness can withhold the record or replay an earlier one, and neither stops the relay.
+package witness
+
+import (
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/relay/store"
+)
+
+const (
+	witnessCount = 3
+	// checkTimeout is the real time for which a silent witness delays a start.
+	checkTimeout = 2 * time.Second
+	// renewalInterval is the age from which any copy of a running relay is recognized. A witness
+	// that has been silent for that long is replaced.
+	renewalInterval = 24 * time.Hour
+)
+
+var retryBackoff = clock.Backoff{Initial: time.Second, Max: 6 * time.Hour}
+
+// ErrSuperseded means that a one-node relay is a copy from before its domain got three nodes.
+var ErrSuperseded = errors.New("this store is a copy from before the relay grew to three nodes, and would serve old data beside them; " +
+	"start the nodes instead or, if they are gone, run `vostok relay node detach --others-are-gone` here")
+
+// Options describe one relay.
+type Options struct {
+	Store *store.Store
+	// Secret is the same in every copy and backup of the relay.
+	Secret []byte
+	// KnownRelays are the first witnesses of a store that has none.
+	KnownRelays []string
+	// IsCluster is true for a three-node relay. It is never refused: its nodes check each other, and the
+	// trial start of a backup elsewhere must not stop it.
+	IsCluster bool
+	Clock     *clock.Clock
+	Logger    *slog.Logger
+}
+
+// statement is the content of the record, whose sequence number is the generation.
+type statement struct {
+	generation uint64
+	isCluster  bool
+	uidSkip    uint64
+}
+
+const statementVersion = 1
+
+func (o Options) deriveKey(purpose string) [32]byte {
+	mac := hmac.New(sha256.New, o.Secret)
+	mac.Write([]byte("vostok witness " + purpose))
+	return [32]byte(mac.Sum(nil))
+}
+
+func (o Options) newSigner() record.Signer { return record.NewSigner(o.deriveKey("signature")) }
+
+// GetRecordKey returns the key of the record on the witnesses.
+func (o Options) GetRecordKey() record.Key { return o.newSigner().Key() }
+
+func (o Options) sealStatement(s statement) (record.Record, error) {
+	return o.newSigner().Seal(o.deriveKey("encryption"), s.generation, store.NewEncoder(statementVersion).PutBool(s.isCluster).PutUint(s.uidSkip).Bytes())
+}
+
+// openStatement returns generation 0 for nil, and for a record that this relay has not signed.
+func (o Options) openStatement(sealed *record.Record) statement {
+	if sealed == nil {
+		return statement{}
+	}
+	content, err := sealed.Open(o.GetRecordKey(), o.deriveKey("encryption"))
+	fields := store.NewDecoder(content, statementVersion)
+	opened := statement{sealed.Sequence, fields.ReadBool(), fields.ReadUint()}
+	if err != nil || fields.Finish() != nil {
+		return statement{}
+	}
+	return opened
+}
+
+// isSupersededBy reports whether the relay, which has local, must not serve.
+func (o Options) isSupersededBy(local state, remote statement) bool {
+	return remote.generation > local.generation && remote.isCluster && !o.IsCluster && !local.isTakingOver
+}
+
+// Check asks the witnesses through getRecord. If the store is an old copy, it returns ErrSuperseded,
+// or calls continueAbove in a transaction, with the UID skip that a later copy has served with.
+func Check(ctx context.Context, options Options, getRecord func(ctx context.Context, domain string, key record.Key) (*record.Record, error),
+	continueAbove func(tx *store.Tx, uidSkip uint64) error) error {
+	var local state
+	err := options.Store.View(ctx, func(reader store.Reader) (err error) {
+		local, err = loadState(reader)
+		return err
+	})
+	if local.addWitnesses(options.KnownRelays); err != nil || len(local.witnesses) == 0 {
+		return err
+	}
+	requestCtx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	records, errs := make([]*record.Record, len(local.witnesses)), make([]error, len(local.witnesses))
+	var requests sync.WaitGroup
+	for index, domain := range local.witnesses {
+		requests.Go(func() { records[index], errs[index] = getRecord(requestCtx, domain, options.GetRecordKey()) })
+	}
+	if requests.Wait(); !slices.Contains(errs, nil) {
+		options.Logger.Warn("no other relay has confirmed that this store is the newest copy; starting anyway", "error", errors.Join(errs...))
+	}
+	var newest statement
+	for _, sealed := range records {
+		if opened := options.openStatement(sealed); opened.generation > newest.generation {
+			newest = opened
+		}
+	}
+	if options.isSupersededBy(local, newest) {
+		return ErrSuperseded
+	} else if newest.generation <= local.generation {
+		return nil
+	}
+	options.Logger.Warn("a later copy of this store has served; continuing as after a restore", "generation", local.generation, "newest_generation", newest.generation)
+	return options.Store.Update(ctx, func(tx *store.Tx) error {
+		local.generation = newest.generation
+		local.save(tx)
+		return continueAbove(tx, newest.uidSkip)
+	})
+}
+
+// Publisher keeps the record current while the relay serves.
+type Publisher struct {
+	Options
+	// UIDSkip is the skip with which the relay serves.
+	UIDSkip uint64
+	// Exchange runs record operations on other relays.
+	Exchange func(context.Context, []api.RecordOperation) []api.RecordResult
+	// SuggestRelays returns candidates for witnesses.
+	SuggestRelays func() []string
+}
+
+// Run publishes a new generation now, and then every renewalInterval. It returns nil when ctx ends, and
+// ErrSuperseded if a witness that Check has missed shows that the relay must stop.
+func (p *Publisher) Run(ctx context.Context) error {
+	var silent []string
+	var newestGeneration uint64
+	for failureCount := 0; ctx.Err() == nil; {
+		next := p.Clock.Now().Add(renewalInterval)
+		local, err := p.beginGeneration(ctx, newestGeneration, silent)
+		if err == nil {
+			silent, newestGeneration, err = p.publish(ctx, local, next)
+		}
+		if errors.Is(err, ErrSuperseded) {
+			return err
+		}
+		if err != nil && ctx.Err() == nil {
+			p.Logger.Warn("cannot publish the generation of the store", "error", err)
+		}
+		if err != nil || newestGeneration > 0 || len(local.witnesses) == 0 {
+			next, failureCount = p.Clock.Now().Add(retryBackoff.Delay(failureCount)), failureCount+1
+		} else {
+			failureCount = 0
+		}
+		_ = p.Clock.WaitUntil(ctx, next, nil) // The loop condition checks ctx.
+	}
+	return nil
+}
+
+// beginGeneration commits a generation above newestGeneration, and replaces the silent witnesses. It
+// commits nothing while there is no witness.
+func (p *Publisher) beginGeneration(ctx context.Context, newestGeneration uint64, silent []string) (local state, _ error) {
+	isSilent := func(domain string) bool { return slices.Contains(silent, domain) }
+	candidates := slices.DeleteFunc(slices.Concat(p.KnownRelays, p.SuggestRelays()), isSilent)
+	if len(candidates)+len(silent) == 0 {
+		return local, nil
+	}
+	err := p.Store.Update(ctx, func(tx *store.Tx) (err error) {
+		if local, err = loadState(tx); err != nil {
+			return err
+		}
+		local.witnesses, local.generation = slices.DeleteFunc(local.witnesses, isSilent), max(local.generation, newestGeneration)+1
+		local.addWitnesses(append(candidates, silent...))
+		local.save(tx)
+		return nil
+	})
+	return local, err
+}
+
+// publish repeats the write until each witness has it, and returns those that lack it at deadline. It
+// stops at a witness with another record of an equal or greater generation, and returns that.
+func (p *Publisher) publish(ctx context.Context, local state, deadline time.Time) (silent []string, newestGeneration uint64, _ error) {
+	if len(local.witnesses) == 0 {
+		return nil, 0, nil
+	}
+	sealed, err := p.sealStatement(statement{local.generation, p.IsCluster, p.UIDSkip})
+	if err != nil {
+		return nil, 0, fmt.Errorf("seal generation %d: %w", local.generation, err)
+	}
+	silent = local.witnesses
+	for failureCount := 0; ; failureCount++ {
+		var operations []api.RecordOperation
+		for _, domain := range silent {
+			operations = append(operations, api.RecordOperation{Relay: domain, Key: p.GetRecordKey(), Write: &sealed})
+		}
+		silent = nil
+		for index, result := range p.Exchange(ctx, operations) {
+			switch remote := p.openStatement(result.Record); {
+			case result.Error == nil:
+			// This generation is the store's own, so the same one from a cluster is a later one.
+			case p.isSupersededBy(state{generation: local.generation - 1, isTakingOver: local.isTakingOver}, remote):
+				return nil, 0, ErrSuperseded
+			case remote.generation >= local.generation:
+				newestGeneration, p.UIDSkip = max(newestGeneration, remote.generation), max(p.UIDSkip, remote.uidSkip)
+			default:
+				silent = append(silent, operations[index].Relay)
+			}
+		}
+		if newestGeneration > 0 {
+			return nil, newestGeneration, nil
+		} else if len(silent) == 0 {
+			return nil, 0, p.finishTakeover(ctx, local)
+		}
+		retryAt := p.Clock.Now().Add(retryBackoff.Delay(failureCount))
+		if retryAt.After(deadline) || p.Clock.WaitUntil(ctx, retryAt, nil) != nil {
+			return silent, 0, nil
+		}
+	}
+}
+
+// finishTakeover follows the last witness's confirmation, after which none has a greater generation.
+func (p *Publisher) finishTakeover(ctx context.Context, local state) error {
+	if !local.isTakingOver {
+		return nil
+	}
+	local.isTakingOver = false
+	return p.Store.Update(ctx, func(tx *store.Tx) error {
+		local.save(tx)
+		return nil
+	})
+}
