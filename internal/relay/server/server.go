@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -43,6 +44,8 @@ type Options struct {
 	DialNode network.DialFunc
 	// DisableAdminSocket leaves the relay reachable only through the methods of Server.
 	DisableAdminSocket bool
+
+	witnessTimeout time.Duration // Only tests set it.
 }
 
 func (o Options) applyDefaults(config Config) Options {

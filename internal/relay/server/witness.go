@@ -1,8 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/account"
@@ -12,9 +14,13 @@ import (
 	"example.org/vostok/internal/relay/witness"
 )
 
+// witnessTimeout is the real time for which a silent witness delays a start.
+const witnessTimeout = 2 * time.Second
+
 func (s *Server) buildWitnessOptions() witness.Options {
 	return witness.Options{
 		Store: s.store, Secret: s.signer.GetIssuerKey(), KnownRelays: s.config.listRecordRelays(s.options.Network), Clock: s.options.Clock, Logger: s.options.Logger,
+		CheckTimeout: cmp.Or(s.options.witnessTimeout, witnessTimeout),
 	}
 }
 

@@ -29,6 +29,7 @@ func startWitnessedRelay(t *testing.T) *witnessedRelay {
 	r := &witnessedRelay{t: t}
 	r.Network = relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(_ int, options *server.Options) {
 		options.ClusterListener, options.DialNode = newClosedNodeNetwork(t)
+		options.WaitForSlowWitnesses()
 	}})
 	r.login = r.CreateAccount(0)
 	r.waitForNextGeneration()
@@ -74,6 +75,7 @@ func (r *witnessedRelay) grow() {
 // startDirectly starts the relay on ports of its own.
 func (r *witnessedRelay) startDirectly() (*server.Server, error) {
 	options := server.Options{Network: r.Network.Network(), Listeners: map[network.Service]net.Listener{}}
+	options.WaitForSlowWitnesses()
 	for _, service := range network.Services() {
 		options.Listeners[service], _ = newClosedNodeNetwork(r.t)
 	}
@@ -86,14 +88,9 @@ func TestCopyFromBeforeTheGrowthDoesNotStartUntilItIsDetached(t *testing.T) {
 	r.grow()
 	before := r.GetLastCursor(r.login)
 	rollBack()
-	r.WaitUntil("the copy is refused", func() bool {
-		started, err := r.startDirectly()
-		if err == nil { // A busy machine can make the check time out.
-			<-started.Done()
-			err = started.Close()
-		}
-		return errors.Is(err, witness.ErrSuperseded)
-	})
+	if _, err := r.startDirectly(); !errors.Is(err, witness.ErrSuperseded) {
+		t.Fatalf("Start returned %v, expected ErrSuperseded", err)
+	}
 	requireNoError(t, server.Detach(r.Config(0).Directory))
 	for range 2 {
 		r.Restart(0)

@@ -25,8 +25,6 @@ import (
 
 const (
 	witnessCount = 3
-	// checkTimeout is the real time for which a silent witness delays a start.
-	checkTimeout = 2 * time.Second
 	// renewalInterval is the age from which any copy of a running relay is recognized. A witness
 	// that has been silent for that long is replaced.
 	renewalInterval = 24 * time.Hour
@@ -48,8 +46,10 @@ type Options struct {
 	// IsCluster is true for a three-node relay. It is never refused: its nodes check each other, and the
 	// trial start of a backup elsewhere must not stop it.
 	IsCluster bool
-	Clock     *clock.Clock
-	Logger    *slog.Logger
+	// CheckTimeout is the real time for which Check waits for a witness.
+	CheckTimeout time.Duration
+	Clock        *clock.Clock
+	Logger       *slog.Logger
 }
 
 // statement is the content of the record, whose sequence number is the generation.
@@ -107,7 +107,7 @@ func Check(ctx context.Context, options Options, getRecord func(ctx context.Cont
 	if local.addWitnesses(options.KnownRelays); err != nil || len(local.witnesses) == 0 {
 		return err
 	}
-	requestCtx, cancel := context.WithTimeout(ctx, checkTimeout)
+	requestCtx, cancel := context.WithTimeout(ctx, options.CheckTimeout)
 	defer cancel()
 	records, errs := make([]*record.Record, len(local.witnesses)), make([]error, len(local.witnesses))
 	var requests sync.WaitGroup
