@@ -23,7 +23,7 @@ func (o *Options) WaitForSlowWitnesses() { o.witnessTimeout = time.Minute }
 
 // ReadWitnessedGeneration returns the generation of this relay's store that the relay at domain has, or 0.
 func (s *Server) ReadWitnessedGeneration(ctx context.Context, client *api.Client, domain string) uint64 {
-	sealed, err := client.GetRecord(ctx, domain, witness.Options{Secret: s.signer.GetIssuerKey()}.GetRecordKey())
+	sealed, err := client.GetRecord(ctx, domain, witness.Options{Domain: s.config.Domain, Secret: s.signer.GetIssuerKey()}.GetRecordKey())
 	if err != nil || sealed == nil {
 		return 0
 	}

@@ -19,7 +19,7 @@ const witnessTimeout = 2 * time.Second
 
 func (s *Server) buildWitnessOptions() witness.Options {
 	return witness.Options{
-		Store: s.store, Secret: s.signer.GetIssuerKey(), KnownRelays: s.config.listRecordRelays(s.options.Network), Clock: s.options.Clock, Logger: s.options.Logger,
+		Store: s.store, Domain: s.config.Domain, Secret: s.signer.GetIssuerKey(), KnownRelays: s.config.listRecordRelays(s.options.Network), Clock: s.options.Clock, Logger: s.options.Logger,
 		CheckTimeout: cmp.Or(s.options.witnessTimeout, witnessTimeout),
 	}
 }

@@ -38,8 +38,9 @@ var ErrSuperseded = errors.New("this store is a copy from before the relay grew 
 
 // Options describe one relay.
 type Options struct {
-	Store *store.Store
-	// Secret is the same in every copy and backup of the relay.
+	Store  *store.Store
+	Domain string
+	// Secret is the same in every copy and backup of the relay. Other domains may share it.
 	Secret []byte
 	// KnownRelays are the first witnesses of a store that has none.
 	KnownRelays []string
@@ -63,7 +64,7 @@ const statementVersion = 1
 
 func (o Options) deriveKey(purpose string) [32]byte {
 	mac := hmac.New(sha256.New, o.Secret)
-	mac.Write([]byte("vostok witness " + purpose))
+	mac.Write([]byte("vostok witness " + purpose + " " + o.Domain))
 	return [32]byte(mac.Sum(nil))
 }
 

@@ -1,0 +1,56 @@
+# The destination's half of deliveries
+
+**Problem.** Senders inferred losses from gaps, claims and the clocks of several hosts, which caused dozens of known issues. They now ask the
+recipient's relay. That needs an answer which is never wrongly `stored` or `fetched`, and a cheap way to tell that an earlier answer still holds.
+
+## Lineage
+
+| Option | Result |
+|---|---|
+| Use the Raft term and index | One node has neither, and each growth starts them anew. |
+| Write the position only with commits that store mail | Every caller would have to say so, and one that forgets gives a receipt that survives a rollback. |
+| **One row with every group of transactions** | Chosen. About 25 bytes per commit, and no further commit. Each copy of the store has the position of exactly its data, so restore, `detach` and a disk copy need no code. |
+
+An offline command commits without an epoch. The first design advanced the stored position whenever the row existed. A restore would then have
+given its own commits the positions of the lost ones. `accept-damage` leaves a row on its node, so a follower that gave up blobs begins a new lineage when it next leads.
+
+## IDs in entries
+
+The numbers of an entry are stored as differences, which would cost a random ID 9 or 10 bytes. So a bit announces 8 plain bytes, and the rows of
+format 4 need no conversion. A slice in the journal takes 24 bytes of memory instead of 16.
+
+## The index
+
+Appending to one sorted row per week would rewrite all of a busy week at each acknowledgement. A row per acknowledgement would make a query read thousands
+of rows. So each week has one open row of under 64 IDs, and closed rows of up to 512. The header has the UID up to which acknowledgements are
+indexed. Collecting the IDs during the deletion would have saved one scan, but a draining mailbox deletes nothing, and would have needed a second path.
+
+The `\Seen` that `FETCH BODY[]` sets precedes the read, which may find damage, so only a flag from `STORE` counts.
+
+MEASUREMENTS
+
+## Repeats
+
+A confirmation becomes a receipt, so a dropped repeat must be findable under its ID.
+
+| Option | Result |
+|---|---|
+| Trust the delivery record, and index the new ID if the entry is gone | Wrong `fetched`: records outlive evicted mail, and the damage notices that earlier releases served. |
+| Store every repeat with an unknown ID again | Correct, but 200 contacts at one address would get 200 copies of a group message. |
+| **Add the ID to the stored copy; without one, store again** | Chosen. Slices are always stored again, since merging them is idempotent. |
+
+A forward into a draining mailbox is still dropped by content. Otherwise two full mailboxes that drain into each other could evict and store it for ever.
+
+## The device's copy
+
+Returning new IDs with each acknowledgement would need no request, but a deferred acknowledgement is answered before its commit, and a sibling's
+acknowledgement adds IDs too. So a device downloads when an address leaves its list, daily, and after each acknowledgement to a closing relay. A move
+costs one `GET`, and one `PUT` unless the index is empty. `SELECT` carries four epochs, so checking the upload's receipt costs no request, even after an election.
+
+Three rules are narrower than "upload everything to each address":
+
+- A former address is read once. Otherwise its relay could drop new mail, list it as fetched, and so close deliveries at the new address.
+- Addresses that are listed together exchange IDs only once, from the older to the newer. An update's ID differs by address so that its holder cannot pair them.
+- The index of an address from before the last salt goes nowhere. Allowing it between two such addresses leaks after a second salt.
+
+A device that was offline while its sibling made the last acknowledgement, and moves after the relay has gone, lacks those IDs. Their mail is sent once more.
