@@ -202,10 +202,22 @@ func (n *Network) Stop(index int) {
 // Restart stops a relay if it is running, and starts it on its store.
 func (n *Network) Restart(index int) {
 	n.t.Helper()
+	n.restart(index, 0)
+}
+
+// RestartWithoutWitnesses is Restart, except that no other relay tells this one whether its store is an old copy.
+func (n *Network) RestartWithoutWitnesses(index int) {
+	n.t.Helper()
+	n.restart(index, -1)
+}
+
+func (n *Network) restart(index int, witnessTimeout time.Duration) {
+	n.t.Helper()
 	n.Stop(index)
 	member := n.nodes[index]
 	options := server.Options{
 		Network: n.network, Logger: n.options.Logger.With("relay", member.config.Domain), Listeners: map[network.Service]net.Listener{},
+		WitnessTimeout: witnessTimeout,
 	}
 	for service, socket := range member.sockets {
 		options.Listeners[service] = socket.Attach()

@@ -148,7 +148,7 @@ func snapshotRelayDisk(t *testing.T, relays *relaytest.Network, relayIndex int) 
 		relays.Stop(relayIndex)
 		requireNoError(t, os.RemoveAll(storeDirectory))
 		requireNoError(t, os.CopyFS(storeDirectory, os.DirFS(oldDisk)))
-		relays.Restart(relayIndex)
+		relays.RestartWithoutWitnesses(relayIndex)
 	}
 }
 

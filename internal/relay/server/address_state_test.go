@@ -91,7 +91,7 @@ func TestNewerListReactivatesAnAddressAfterADiskRollback(t *testing.T) {
 	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
 	relays.Stop(0)
 	requireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
-	relays.Restart(0)
+	relays.RestartWithoutWitnesses(0)
 	relays.Clock().Jump(31 * day)
 	relays.WaitUntil("the address is retired", func() bool { return relays.GetStatus(0).RetiredAddresses == 1 })
 	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))

@@ -25,7 +25,7 @@ func TestKnownIssueRollbackRevivesAStoppedDrain(t *testing.T) {
 	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
 	relays.Stop(0)
 	requireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
-	relays.Restart(0)
+	relays.RestartWithoutWitnesses(0)
 	drainCount := relays.GetStatus(0).Drains
 	relays.Clock().Jump(31 * day)
 	relays.WaitUntil("every drain has ended", func() bool { return relays.GetStatus(0).RetiredAddresses == drainCount })

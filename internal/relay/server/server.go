@@ -44,8 +44,9 @@ type Options struct {
 	DialNode network.DialFunc
 	// DisableAdminSocket leaves the relay reachable only through the methods of Server.
 	DisableAdminSocket bool
-
-	witnessTimeout time.Duration // Only tests set it.
+	// WitnessTimeout is the real time for which a one-node relay waits for other relays to say
+	// whether its store is an old copy. It defaults to 2 s. With a negative one, none is heard.
+	WitnessTimeout time.Duration
 }
 
 func (o Options) applyDefaults(config Config) Options {

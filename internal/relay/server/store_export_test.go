@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
@@ -17,9 +16,6 @@ func (s *Server) GetStore() (database *store.Store) {
 	})
 	return database
 }
-
-// WaitForSlowWitnesses keeps a busy machine from making a witness look silent.
-func (o *Options) WaitForSlowWitnesses() { o.witnessTimeout = time.Minute }
 
 // ReadWitnessedGeneration returns the generation of this relay's store that the relay at domain has, or 0.
 func (s *Server) ReadWitnessedGeneration(ctx context.Context, client *api.Client, domain string) uint64 {

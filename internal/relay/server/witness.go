@@ -14,13 +14,12 @@ import (
 	"example.org/vostok/internal/relay/witness"
 )
 
-// witnessTimeout is the real time for which a silent witness delays a start.
-const witnessTimeout = 2 * time.Second
+const defaultWitnessTimeout = 2 * time.Second
 
 func (s *Server) buildWitnessOptions() witness.Options {
 	return witness.Options{
 		Store: s.store, Domain: s.config.Domain, Secret: s.signer.GetIssuerKey(), KnownRelays: s.config.listRecordRelays(s.options.Network), Clock: s.options.Clock, Logger: s.options.Logger,
-		CheckTimeout: cmp.Or(s.options.witnessTimeout, witnessTimeout),
+		CheckTimeout: cmp.Or(s.options.WitnessTimeout, defaultWitnessTimeout),
 	}
 }
 

@@ -29,7 +29,7 @@ func startWitnessedRelay(t *testing.T) *witnessedRelay {
 	r := &witnessedRelay{t: t}
 	r.Network = relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(_ int, options *server.Options) {
 		options.ClusterListener, options.DialNode = newClosedNodeNetwork(t)
-		options.WaitForSlowWitnesses()
+		options.WitnessTimeout = time.Minute // A busy machine must not make the witness look silent.
 	}})
 	r.login = r.CreateAccount(0)
 	r.waitForNextGeneration()
@@ -75,7 +75,7 @@ func (r *witnessedRelay) grow() {
 // startDirectly starts the relay on ports of its own.
 func (r *witnessedRelay) startDirectly() (*server.Server, error) {
 	options := server.Options{Network: r.Network.Network(), Listeners: map[network.Service]net.Listener{}}
-	options.WaitForSlowWitnesses()
+	options.WitnessTimeout = time.Minute // A busy machine must not make the witness look silent.
 	for _, service := range network.Services() {
 		options.Listeners[service], _ = newClosedNodeNetwork(r.t)
 	}
