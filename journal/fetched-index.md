@@ -27,7 +27,20 @@ indexed. Collecting the IDs during the deletion would have saved one scan, but a
 
 The `\Seen` that `FETCH BODY[]` sets precedes the read, which may find damage, so only a flag from `STORE` counts.
 
-MEASUREMENTS
+## Cost
+
+Measured at `22aadaa` on a 32-core machine that other work kept busy. `BenchmarkDeliverSlices/typical` stored a million slices, alternately with `8252bf8`:
+
+| Per slice | `8252bf8`, without IDs | With IDs |
+|---|---|---|
+| CPU, three runs | 3.80, 3.58 and 3.49 µs | 4.14, 3.44 and 3.70 µs |
+| Written to disk | 415 bytes | 452 bytes |
+| Peak memory of the run | 114 MiB | 137 to 140 MiB |
+
+The ID is written four times, presumably: in the journal row and in the run, each to the log and to a table.
+
+`BenchmarkFindDeliveries` has 80,000 mailboxes, each with 20 slices and 208 fetched IDs in 26 rows, and asks for one ID per mailbox. A query took 52 µs of CPU for `fetched`,
+70 µs for `stored` and 62 µs for `absent`; an earlier run under more load took 56, 77 and 70 µs. That is about 15,000 mailboxes per second and core. All IDs for one mailbox share its two scans.
 
 ## Repeats
 

@@ -15,6 +15,9 @@
 **Why the rest stays open.** `TestKnownIssueCommandPipelinedBehindAFetchConfirmsIt` sends `FETCH` and `LOGOUT` without reading the message. `TestOnlyADownloadCountsAsAFetch` sends the same two commands, has read it,
 and requires the opposite result. The kernel acknowledges the bytes in both, so no rule passes both. Counting only `\Seen` and `\Deleted` would keep every unread message from "safe to stop" for ever.
 
+Counting only a command that arrives after the response was written does not help: the test's `LOGOUT` does. In a mailbox without linked devices the same guess also adds the
+message's delivery ID to the fetched index. The message stays in the mailbox, so it is lost only if the relay then loses it too.
+
 ## `relay minimize` no longer relies on the guess
 
 Leaving a message out is irreversible once the original is deleted, so the command now trusts only `\Seen`, `\Deleted` and the cursors of linked devices. The copy has the same UID, so an app that has it fetches nothing again.
