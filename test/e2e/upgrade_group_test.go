@@ -41,7 +41,7 @@ func TestGroupOfAnEarlierReleaseKeepsItsOrderRemovalsAndHiddenAddresses(t *testi
 			u.waitUntilSettled()
 			u.stopRelays()
 
-			u.upgradePrograms()
+			u.upgradePrograms(1)
 			u.runCommand("sim", "up", "--dir", u.directory)
 			bob.requireSuccess("group", "send", "Team", "third")
 			syncAll(alice, blocked, removed)

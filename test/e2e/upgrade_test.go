@@ -50,6 +50,12 @@ func startUpgradeTest(t *testing.T, earlier release) *upgradeTest {
 	u.networkFile = filepath.Join(u.directory, localnet.NetworkFileName)
 	t.Cleanup(func() {
 		_, err := localnet.Down(context.WithoutCancel(t.Context()), u.directory)
+		paths, _ := filepath.Glob(filepath.Join(u.directory, "*", "*.log"))
+		for _, path := range paths {
+			if output, _ := os.ReadFile(path); t.Failed() {
+				t.Logf("%s:\n%s", path, output)
+			}
+		}
 		requireNoError(t, err)
 	})
 	u.runCommand("sim", "up", "--dir", u.directory, "--relays", "3")
@@ -97,14 +103,15 @@ func (u *upgradeTest) stopRelays() {
 	requireNoError(u.t, err)
 }
 
-// upgradePrograms makes all later commands use the binary under test, after the end of every hold.
-func (u *upgradeTest) upgradePrograms() {
+// upgradePrograms makes all later commands use the binary under test, 20 minutes later and on a clock
+// with timeScale. A relay may not count those minutes towards a hold, because it was down.
+func (u *upgradeTest) upgradePrograms(timeScale float64) {
 	u.program = executable
 	for _, user := range u.users {
 		user.program = executable
 	}
 	file, err := network.ReadFile(u.networkFile)
-	file.ClockOffset += 20 * time.Minute
+	file.ClockOffset, file.TimeScale, file.TimeOrigin = 20*time.Minute, timeScale, time.Now()
 	requireNoError(u.t, errors.Join(err, file.Write(u.networkFile)))
 }
 
@@ -226,7 +233,7 @@ func testUpgrade(u *upgradeTest, isRestored bool) {
 	u.killRelays(formerDomain, holderDomain)
 	u.stopRelays()
 
-	u.upgradePrograms()
+	u.upgradePrograms(30)
 	for user, expected := range contents {
 		requireNoError(t, compareLists("the upgraded profile", user.describeContent(), expected))
 	}
@@ -286,7 +293,7 @@ func TestUpgradeRepeatsNoFinishedChange(t *testing.T) {
 			alice.requireSuccess("sync")
 			u.stopRelays()
 
-			u.upgradePrograms()
+			u.upgradePrograms(1)
 			u.runCommand("sim", "up", "--dir", u.directory)
 			for range 2 {
 				alice.waitForInbox()

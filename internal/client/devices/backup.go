@@ -46,7 +46,7 @@ func (c *Service) Backup(ctx context.Context, path, passphrase string) error {
 	if err := errors.Join(c.Store.CheckOutputPath(path), atomicfile.CheckReplaceable(path, "profile backup", isBackup)); err != nil {
 		return err
 	}
-	location, err := profile.Read(c.Profile, func(tx *store.Tx) (account.Location, error) { return computeLocation(tx), nil })
+	location, err := profile.Read(c.Profile, func(tx *store.Tx) (account.Location, error) { return c.computeLocation(tx), nil })
 	if err != nil {
 		return err
 	}

@@ -34,10 +34,11 @@ const removalRelinkIncrement = 1 << 16
 const restoreRelinkIncrement = removalRelinkIncrement << 8
 
 // computeLocation returns the location of the profile of tx.
-func computeLocation(tx *store.Tx) account.Location {
+func (c *Service) computeLocation(tx *store.Tx) account.Location {
 	hostName, _ := os.Hostname() // Without it, more copies look alike, and a removal extends to them.
 	directory, _ := filepath.EvalSymlinks(tx.GetDirectory())
-	return account.Location(fmt.Sprintf("%.8x", sha256.Sum256([]byte(hostName+"\x00"+cmp.Or(directory, tx.GetDirectory())))))
+	location := cmp.Or(c.Options.Location, hostName+"\x00"+cmp.Or(directory, tx.GetDirectory()))
+	return account.Location(fmt.Sprintf("%.8x", sha256.Sum256([]byte(location))))
 }
 
 // listSuccessors returns the successors of the device id for the values of RelinkCount from minCount to maxCount.
@@ -131,7 +132,7 @@ func (c *Service) succeedDevice(tx *store.Tx, state *account.State, predecessor 
 	}
 	prefix := predecessor.ComputeSuccessorPrefix()
 	id := profile.DeviceID(prefix) + profile.GenerateDeviceID()[len(prefix):]
-	state.PutDevice(account.Device{ID: id, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: predecessor.Name, SharedCursor: cursor, Location: computeLocation(tx)})
+	state.PutDevice(account.Device{ID: id, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: predecessor.Name, SharedCursor: cursor, Location: c.computeLocation(tx)})
 	return true, errors.Join(chat.TransferInvitations(tx, c.GetDeviceID(), id), c.ReplaceDeviceID(tx, id), requestLinkPublication(tx))
 }
 
@@ -139,7 +140,7 @@ func (c *Service) succeedDevice(tx *store.Tx, state *account.State, predecessor 
 func (c *Service) relinkCopy(tx *store.Tx, state *account.State, device account.Device) error {
 	c.Logger.Warn("a copy of this profile is now a separate device; if it is not in use, remove it with 'vostok device remove'")
 	successor, _ := state.FindSuccessor(device)
-	device.Location = computeLocation(tx)
+	device.Location = c.computeLocation(tx)
 	successor.Split.Location = device.Location
 	state.PutDevice(successor)
 	raiseRelinkCount(state, device)

@@ -85,7 +85,7 @@ func (c *Service) ExportDevice(ctx context.Context, path string) error {
 			return fmt.Errorf("the account has %d devices, which is the limit; remove one first", MaxDevices)
 		}
 		self := findDevice(state, c.GetDeviceID())
-		self.Location = computeLocation(tx)
+		self.Location = c.computeLocation(tx)
 		state.PutDevice(self)
 		state.PutDevice(reservation)
 		return nil
@@ -149,7 +149,7 @@ func (c *Service) createDevice(ctx context.Context, directory string, snapshot i
 		if err != nil {
 			return err
 		}
-		stored.State.PutDevice(account.Device{ID: c.DeviceID, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: profile.NormalizeName(name), Location: computeLocation(tx)})
+		stored.State.PutDevice(account.Device{ID: c.DeviceID, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: profile.NormalizeName(name), Location: c.computeLocation(tx)})
 		// The rest of the progress describes the other device's clock and requests.
 		stored.Progress = announce.Progress{Drains: stored.Progress.Drains}
 		return errors.Join(c.Save(tx), c.Records.SaveAccount(tx, stored), tx.ResetAcknowledgements())
@@ -300,7 +300,7 @@ func (c *Service) relinkDevice(tx *store.Tx, state *account.State) (isLinked boo
 		}
 		return true, c.relinkCopy(tx, state, self)
 	}
-	if location := computeLocation(tx); isRemovalOfOtherCopy(state, self, location) {
+	if location := c.computeLocation(tx); isRemovalOfOtherCopy(state, self, location) {
 		self.Location = location
 		raiseRelinkCount(state, self)
 		return true, errors.Join(requestLinkPublication(tx), siblings.ScheduleComparison(tx))

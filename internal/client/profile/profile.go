@@ -56,6 +56,9 @@ type Options struct {
 	WrapHTTPTransport func(http.RoundTripper) http.RoundTripper
 	// Announcement holds the timers of relay list announcements.
 	Announcement AnnouncementOptions
+	// Location tells this profile from its copies. The default is the host name and the
+	// directory. Set it if those change although the profile has not been copied.
+	Location string
 }
 
 // Profile is an open profile. It is safe for concurrent use.
