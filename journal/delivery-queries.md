@@ -17,13 +17,17 @@ rules in which the product differs from that model, each with the test that forc
 | The lookup that belongs to a resend | Before it, with the resend waiting (the model) | Not built. One record relay that hangs would delay every resend. |
 | | Stored as a request in the same transaction | Chosen. It costs one needless copy if the contact has also moved unseen. |
 | A new address whose domain is down, or a full mailbox | Wait until it answers `absent` (the model) | Built, and failed `TestFailingTargetOfOneMoverReopensOnlyTheirChat`: a sender who was online for 30 minutes delivered 0 of 2 messages to a relay that was down for 3 hours, and 1 of 2 to a full mailbox. |
-| | Submit, and let the sender's relay queue it | Chosen. For a domain that is down only once per address, and only if the former address is dead too. |
+| | Submit at once, and let the sender's relay queue it | Chosen for a full mailbox. For a domain that is down it failed 2 of 1,000 generated schedules: a relay that cannot connect out for 100 seconds finds the former and the new domain down, and forwarded mail was repeated. |
+| | The same after 10 minutes, once per address, and only if the former address is dead too | Chosen for a domain that is down |
 | The siblings' copy | Add it to each resend after a loss | Built, and failed `TestRepeatAfterARollbackHasTheSiblingsCopy`: the recipient had the message, so nothing was resent, and the sibling lacked it. |
 | | A delivery like any other, until `fetched` | Not built. It doubles the rows of a user with two devices, and a dead relay would repeat two weeks of copies that the comparison covers anyway. |
 | | A delivery until `stored` | Chosen. The sender fetches the copy too, so a later loss shows in its cursor. |
 | A relay that the sender has hidden from | Never ask it again, and close after 30 days | Not built. Closing by time lost 4,311 of 1.6 million deliveries in the model. |
 | | Mix the sender's salt into the IDs for that domain | Chosen. It needs no state, and costs one resend of what is open. |
 | A size refusal by the recipient's relay | Try each own relay once (the model) | Not built. It uploads up to 50 MiB in vain. |
+
+A relay of the user that answers the query with 404 counts as a stock relay, whose silence is a handover. A web page in place of a dead relay answers the same, which would
+have closed the messages in its queue. So that holds only after a successful login, and never for an address that the user's own list flags.
 
 The first version stored review times rounded down to milliseconds. A delivery was then due for the query of the table, but not for the
 decision, and the loop never ended in virtual time. They are rounded up.
@@ -34,3 +38,6 @@ A hidden move repeats the open deliveries to the mover, which the claims of a cl
 alternative is to upload IDs that the former relay knows, and so to let it find the new address.
 
 With 2,000 valid receipts for one contact, finding what to ask reads one row, and a restart of that relay rewrites none (`TestValidReceiptsCostNoRowsAndSurviveARestart`).
+
+On real relays in one process at `51adf23`, the median of 31 syncs took 7.2 ms with one open delivery and 6.3 ms with 5,000. The sync that obtained the 5,000 receipts took 0.77 s, and the
+slowest after a restart of the recipient's relay 77 ms. The machine was shared.

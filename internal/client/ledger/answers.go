@@ -107,18 +107,27 @@ func (d *decider) applyNegativeAnswers() {
 			routes[listed.Address] = absentVia
 		}
 	}
-	if len(routes) == 0 {
+	// The user's relay can queue chat for a new address that is down, if no other copy is left. But one that
+	// cannot connect out finds every domain down, so that is never certain, and nobody would drop a repeated update.
+	uncertain := make(map[address.Address][]address.Address)
+	for _, listed := range d.input.Addresses {
+		to := listed.Address
+		if answer := d.input.Answers[to][0]; !d.input.IsUpdate && len(routes[to]) == 0 && d.isUntried(listed) && answer.Cause == api.CauseDomainDown && !d.mayBeForwarded(to, routes) {
+			uncertain[to] = []address.Address{answer.Via}
+		} else if len(routes[to]) > 0 && d.mayBeForwarded(to, routes) {
+			uncertain[to] = routes[to]
+		}
+	}
+	if len(routes)+len(uncertain) == 0 {
 		d.AbsentSince = time.Time{}
 	} else if d.AbsentSince.IsZero() {
 		d.AbsentSince = d.input.Now
 	}
 	for _, listed := range d.input.Addresses {
-		to := listed.Address
-		if absentVia := routes[to]; len(absentVia) > 0 && (!d.mayBeForwarded(to, routes) || !d.computeForwardEnd().After(d.input.Now)) {
-			d.planResend(to, absentVia)
-		} else if answer := d.input.Answers[to][0]; d.isUntried(listed) && answer.Cause == api.CauseDomainDown && !d.mayBeForwarded(to, routes) {
-			// No other copy is left, and the user's relay delivers this one without the device.
-			d.planResend(to, []address.Address{answer.Via})
+		if to := listed.Address; len(uncertain[to]) == 0 && len(routes[to]) > 0 {
+			d.planResend(to, routes[to])
+		} else if len(uncertain[to]) > 0 && !d.computeForwardEnd().After(d.input.Now) {
+			d.planResend(to, uncertain[to])
 		}
 	}
 	if len(d.Resend.To) == 0 {

@@ -201,6 +201,11 @@ func TestDecide(t *testing.T) {
 			s.setState(old, api.DomainDown)
 			s.setState(moved, api.DomainDown)
 			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseDomainDown))
+			if len(s.SendTo) > 0 {
+				s.t.Error("the first answer causes a resend, though the user's own relay may be cut off")
+			}
+			s.advanceClock(ForwardDelay)
+			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseDomainDown))
 		}, sentToNewAddress},
 		{"a running drain serves a new address that is down", func(s *scenario) {
 			s.storeDelivery()
