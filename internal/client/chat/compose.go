@@ -236,7 +236,7 @@ func (c *Service) ParseCertificate(contact store.Contact) (*cert.Certificate, er
 	if err != nil {
 		return nil, err
 	}
-	if cache.entries == nil || len(cache.entries) > MaxGroupMembers {
+	if cache.entries == nil || len(cache.entries) > 2*MaxGroupMembers { // A message also names the removed members.
 		cache.entries = make(map[profile.Fingerprint]*cert.Certificate)
 	}
 	cache.entries[contact.Fingerprint] = parsed

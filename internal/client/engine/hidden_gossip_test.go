@@ -189,7 +189,7 @@ func TestMoverIntroducesThemselvesToANewMember(t *testing.T) {
 	}
 }
 
-func TestGossipOfAnEarlierLocatorKeepsThePin(t *testing.T) {
+func TestGossipOfAnEarlierLocatorRevealsNoLaterAddress(t *testing.T) {
 	relays, alice, bob := startChat(t, 4)
 	mallory := createTestDevice(t, relays, 1)
 	bob.importDevice(alice)
@@ -261,7 +261,7 @@ func TestRemovalNoticeNamesNoHiddenAddress(t *testing.T) {
 	}
 }
 
-func TestMessageThatOmitsAMemberAllowsNoGossip(t *testing.T) {
+func TestMessageThatOmitsABlockedMemberCausesNoLeak(t *testing.T) {
 	for name, isAddedAgain := range map[string]bool{"new member": false, "member added again": true} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 3)
@@ -343,7 +343,7 @@ func TestMoverIntroducesThemselvesToNobodyWhoMayBeExcluded(t *testing.T) {
 }
 
 // Carol reads Alice's message before Bob's addition of Mallory, of which Alice has not heard.
-func TestMessageThatOvertakesTheAdditionOfABlockedContactAllowsNoGossip(t *testing.T) {
+func TestMessageThatOvertakesTheAdditionOfABlockedContactCausesNoLeak(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
 	mallory := createTestDevice(t, alice.relays, 1)
 	alice.importDevice(mallory)
