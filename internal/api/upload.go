@@ -133,8 +133,6 @@ type UploadStatus struct {
 	// OverdueBy is how long the upload has been due with held recipients and
 	// without a new delivery.
 	OverdueBy Duration `json:"overdue_by,omitempty"`
-	// ProgressAgo is the time since a recipient was last added, delivered or discarded. Earlier releases omit it.
-	ProgressAgo Duration `json:"progress_ago,omitempty"`
 	// Revision and Skip are from the greatest known release record of Version.
 	Revision uint32         `json:"revision,omitempty"`
 	Skip     release.TagSet `json:"skip,omitempty"`
@@ -153,15 +151,10 @@ type UploadStatus struct {
 	Receipts map[string]Position `json:"receipts,omitempty"`
 	// HasIDs is false if the relay delivers the upload without IDs, so that no query finds it.
 	HasIDs bool `json:"has_ids,omitempty"`
-	// Down says for how long the relays of held or delivered recipients have been
-	// unreachable.
+	// Down says for how long the relays of held recipients have been unreachable.
 	Down map[string]Duration `json:"down,omitempty"`
-	// Forwarded says how long ago those among them that closed had forwarded all they got.
-	Forwarded map[string]Duration `json:"forwarded,omitempty"`
 	// Exceptions has the held recipients whose last attempt was deferred or refused.
 	Exceptions []UndeliveredRecipient `json:"exceptions,omitempty"`
-	// Losses has the deliveries that a recipient's relay no longer has.
-	Losses []Loss `json:"losses,omitempty"`
 	// LeaseCount counts the times that this relay has sent. ForcedCount of them had
 	// no lease, and TakeoverCount replaced the expired claim of another holder.
 	LeaseCount    int `json:"lease_count,omitempty"`
@@ -220,13 +213,6 @@ type UndeliveredRecipient struct {
 	// Refused is true if the destination has refused the update permanently.
 	Refused bool   `json:"refused,omitempty"`
 	Reason  string `json:"reason,omitempty"`
-}
-
-// Loss says that the relay of Domain has lost mail that it had confirmed.
-type Loss struct {
-	Domain string `json:"domain"`
-	// ID is the same in every report of this loss.
-	ID string `json:"id"`
 }
 
 // CountRecipients returns the number of recipients in all groups.

@@ -18,12 +18,16 @@ import (
 )
 
 // NewUpload returns an upload of group under new random keys, without record relays. It sorts
-// the recipients by domain, and gives each a random tag, so that no other upload covers it.
+// the recipients by domain, and gives each a random tag, so that no other upload covers it,
+// and a random ID unless they have one.
 func NewUpload(version uint32, hold time.Duration, group api.Group) api.Upload {
 	group.Recipients = slices.Clone(group.Recipients)
 	slices.SortStableFunc(group.Recipients, func(a, b api.TaggedRecipient) int { return cmp.Compare(a.Address.Domain(), b.Address.Domain()) })
 	for index := range group.Recipients {
 		group.Recipients[index].Tag = release.DecodeTag(generateBytes(release.TagSize))
+		if group.Recipients[index].ID.IsZero() {
+			group.Recipients[index].ID = api.DeliveryID(generateBytes(api.DeliveryIDSize))
+		}
 	}
 	upload := api.Upload{Hold: api.Duration(hold), EncryptionKey: generateBytes(32), Groups: []api.Group{group}}
 	return ReviseUpload(upload, release.Release{Reference: release.Reference{Version: version}})

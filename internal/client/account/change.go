@@ -40,6 +40,8 @@ type Change struct {
 	Immediate bool `json:"immediate,omitempty"`
 	// Unforwarded keeps the current list from the relays of the removed addresses.
 	Unforwarded bool `json:"unforwarded,omitempty"`
+	// HasDeliveryIDs is false in a change of an earlier release, whose updates no query can find.
+	HasDeliveryIDs bool `json:"has_delivery_ids,omitempty"`
 	// Flags sets or clears the flag of addresses; see [State.ListFlaggedAddresses].
 	Flags map[address.Address]bool `json:"flags,omitempty"`
 	// Salt is not 0 in a change that hides the list, unless it is older than salts; see [State.GetSalt].
@@ -78,7 +80,7 @@ func (c Change) validate() error {
 }
 
 // AddChange appends a change that was made on this device and sets its
-// Sequence and Salt. It refuses a change that does not fit the current list.
+// Sequence, HasDeliveryIDs and Salt. It refuses a change that does not fit the current list.
 func (s *State) AddChange(change Change) error {
 	if err := change.validate(); err != nil {
 		return err
@@ -86,7 +88,7 @@ func (s *State) AddChange(change Change) error {
 	if err := s.CheckEdit(len(change.Added), change.Removed); err != nil {
 		return err
 	}
-	change.Sequence = len(s.Changes)
+	change.Sequence, change.HasDeliveryIDs = len(s.Changes), true
 	if change.Hides() {
 		digest := sha256.Sum256([]byte(change.ID))
 		change.Salt = cert.Salt(max(binary.BigEndian.Uint64(digest[:]), 1))

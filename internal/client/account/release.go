@@ -23,6 +23,10 @@ type Release struct {
 	IsVerified bool `json:"is_verified,omitempty"`
 	// Summary, if set, keeps a device that finds no evidence from sending the set again.
 	Summary *Summary `json:"summary,omitempty"`
+	// LacksIDs means that updates were sent without IDs: by an earlier release, or through a stock relay.
+	LacksIDs bool `json:"lacks_ids,omitempty"`
+	// Closed has a tag of each contact who has fetched the update, at most MaxSummaryTags.
+	Closed release.TagSet `json:"closed,omitempty"`
 	// Reopenings is sorted.
 	Reopenings []Reopening `json:"reopenings,omitempty"`
 }
@@ -38,9 +42,9 @@ type Summary struct {
 	Undelivered release.TagSet `json:"undelivered,omitempty"`
 }
 
-// Reopening voids the earlier deliveries to an address or a domain.
+// Reopening voids the earlier deliveries to an address.
 type Reopening struct {
-	// Scope is the tag of the address or of the domain.
+	// Scope is the tag of the address.
 	Scope release.Tag `json:"scope"`
 	// Incident is the same on each device that learns of the cause.
 	Incident release.Tag `json:"incident"`
@@ -65,6 +69,13 @@ func (r *Release) merge(other Release) (hasChanged bool) {
 	if other.IsVerified && !r.IsVerified {
 		r.IsVerified, hasChanged = true, true
 	}
+	if other.LacksIDs && !r.LacksIDs {
+		r.LacksIDs, hasChanged = true, true
+	}
+	closed := r.Closed.Union(other.Closed)
+	if closed = closed[:min(len(closed), MaxSummaryTags)]; !slices.Equal(closed, r.Closed) {
+		r.Closed, hasChanged = closed, true
+	}
 	if other.Summary != nil && (r.Summary == nil || compareSummaries(*other.Summary, *r.Summary) > 0) {
 		r.Summary, hasChanged = other.Summary, true
 	}
@@ -82,6 +93,10 @@ func (r Release) appendDigest(data []byte) []byte {
 	if r.IsVerified {
 		data = append(data, 1)
 	}
+	if r.LacksIDs {
+		data = append(data, 2)
+	}
+	data = r.Closed.Append(data)
 	for _, reopening := range r.Reopenings {
 		data = release.AppendTag(release.AppendTag(data, reopening.Scope), reopening.Incident)
 	}

@@ -17,9 +17,12 @@ import (
 	"example.org/vostok/internal/format/release"
 )
 
-// deathThreshold is the outage after which a relay may have died with the updates
-// that it had accepted.
-const deathThreshold = 10 * time.Minute
+const (
+	// deathThreshold is the outage after which a device no longer waits for a relay's reply to an update.
+	deathThreshold = 10 * time.Minute
+	// summaryDelay is the time from the release to the summary, which spares the writes during a surge.
+	summaryDelay = time.Hour
+)
 
 // ContactState says what is known about one contact's update.
 type ContactState string
@@ -44,8 +47,8 @@ type ContactView struct {
 	State       ContactState
 	// Addresses are the contact's current ones.
 	Addresses []address.Address
-	// IsRedirected means that an earlier address had failed, and IsRepaired that the
-	// contact was sent the update again after writing to a removed address.
+	// IsRedirected means that an earlier address had failed, and IsRepaired that a current
+	// one was sent the update again.
 	IsRedirected, IsRepaired bool
 	// FailingSince and Reason are set for ContactFailing and ContactRefused.
 	FailingSince time.Time
@@ -75,7 +78,13 @@ type View struct {
 // Assessment compares the address book with the evidence.
 type Assessment struct {
 	View
-	book *Book
+	// Domains has, in ascending order, those whose state decides about an open delivery.
+	Domains []string
+	// ReviewAt is when time alone changes such a decision, or zero.
+	ReviewAt time.Time
+	book     *Book
+	// unresolved has the contacts whose delivery needs a query.
+	unresolved []*taggedContact
 	// pending has the addresses that the holders must have.
 	pending []pendingContact
 	// skip has the addresses that must get no version up to this one.
@@ -89,8 +98,6 @@ type Assessment struct {
 	deathAt time.Time
 	// lacksExclusion means that a holder can still send to a blocked or deleted contact.
 	lacksExclusion bool
-	// needsPolling means that no relay would signal the loss of some delivery.
-	needsPolling bool
 	// standbyFailure is that of a relay which gets the upload as soon as it answers.
 	standbyFailure Failure
 	// awaitedDomain is the relay of a held former address that the device may have to replace.
@@ -99,7 +106,7 @@ type Assessment struct {
 }
 
 type pendingContact struct {
-	taggedContact
+	*taggedContact
 	targets []Target
 	// isHeld means that a holder has some address of the contact.
 	isHeld     bool
@@ -112,14 +119,12 @@ type holdings struct {
 	held, skip, replaced release.TagSet
 	// inFlight has the held tags that a destination may have stored, or may still get.
 	inFlight release.TagSet
-	// isReleaseNear means that the hold has ended, or ends before every holder is sure to have a skip.
+	// isReleaseNear is Evidence.MayBeReleased.
 	isReleaseNear bool
-	// down has the start of each outage, and dead the domains whose deliveries are void.
-	down map[string]time.Time
-	dead map[string]bool
-	// forwardedAt has the closed domains that forwarded all their mail.
-	forwardedAt map[string]time.Time
-	exceptions  map[address.Address]api.UndeliveredRecipient
+	// down has the start of each outage, and dead the domains for which it has reached deathThreshold.
+	down       map[string]time.Time
+	dead       map[string]bool
+	exceptions map[address.Address]api.UndeliveredRecipient
 }
 
 // addOutage records that a relay had not reached domain for duration at observedAt.
@@ -138,13 +143,8 @@ func (e *Evidence) computeFailoverTime(report Report, timers Timers) time.Time {
 
 func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) holdings {
 	all := holdings{
-		down: map[string]time.Time{}, dead: map[string]bool{}, forwardedAt: map[string]time.Time{},
+		down: map[string]time.Time{}, dead: map[string]bool{},
 		exceptions: map[address.Address]api.UndeliveredRecipient{},
-	}
-	for domain, outage := range e.Outages {
-		if all.addOutage(domain, outage.ObservedAt, api.Duration(outage.ObservedAt.Sub(outage.Since))); outage.ForwardedAt.After(e.getDeliveryTime(now)) {
-			all.forwardedAt[domain] = outage.ForwardedAt
-		}
 	}
 	var standbys []string
 	revision := e.Published.Revision
@@ -156,13 +156,10 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 			continue // The upload only supersedes older ones.
 		}
 		for domain, outage := range status.Down {
-			// Another relay has observed the domains of a silent holder more recently.
-			if _, isStillDown := e.Outages[domain]; isStillDown || e.Outages[holder.Domain()].Since.IsZero() {
+			// The outage that a silent holder has listed may have ended.
+			if report.Failure.Since.IsZero() || time.Duration(outage) >= deathThreshold {
 				all.addOutage(domain, report.At, outage)
 			}
-		}
-		for domain, age := range status.Forwarded {
-			all.forwardedAt[domain] = report.At.Add(-time.Duration(age))
 		}
 		if status.Revision >= revision && !status.Skip.Contains(supersededTag) {
 			revision, all.skip, all.replaced = status.Revision, status.Skip, status.Replaced
@@ -211,8 +208,16 @@ func (h holdings) describeFailure(target Target) (reason string, isRefused bool)
 func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timers, now time.Time) *Assessment {
 	timers = timers.withDefaults()
 	result := &Assessment{book: book, View: View{Version: e.Version}}
-	all, shared := e.collectHoldings(&result.View, timers, now), a.State.GetRelease()
-	all.inFlight, all.isReleaseNear = e.listInFlightTags(all.held, timers, now), e.HoldEnd.Sub(now) < timers.uploadTime()
+	all, domains := e.collectHoldings(&result.View, timers, now), map[string]bool{}
+	if e.HasOnlyStockRelays(a) {
+		// Without queries, a device sees only the outages of the relays that it has left.
+		for own, report := range e.Reports {
+			if !report.Failure.Since.IsZero() {
+				all.addOutage(own.Domain(), now, api.Duration(now.Sub(report.Failure.Since)))
+			}
+		}
+	}
+	all.inFlight, all.isReleaseNear = e.listInFlightTags(all.held, timers, now), e.MayBeReleased(timers, now)
 	all.skip = all.skip.Subtract(book.unblocked).Subtract(e.listRevivedTags(book, all.skip))
 	all.skip = all.skip.Subtract(e.Excluded) // book.blocked has those that are still excluded.
 	all.skip = all.skip.Subtract(e.listTagsWithoutSuccessor(book, all))
@@ -225,14 +230,17 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 			continue
 		}
 		view := ContactView{Fingerprint: contact.Fingerprint, Addresses: contact.Addresses, IsRedirected: e.Redirected[contact.Fingerprint]}
-		view.IsRepaired = slices.ContainsFunc(contact.current, func(target Target) bool { return shared.CountReopenings(target.Tag) > 0 })
+		view.IsRepaired = slices.ContainsFunc(contact.current, func(target Target) bool { return target.Counter > 0 })
+		if contact.isTracked {
+			result.addDecision(contact, domains)
+		}
 		if targets := e.assessContact(result, &view, contact, all, now); len(targets) > 0 {
 			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded, e.findHeldFormerAddresses(contact, all)})
 			result.replaceFormerAddresses(contact, targets, release.MaxTags-len(skip))
 		}
 		result.Contacts = append(result.Contacts, view)
 	}
-	result.needsPolling, result.standbyFailure = e.needsPolling(a, book), e.findStandbyFailure(a)
+	result.Domains, result.standbyFailure = slices.Sorted(maps.Keys(domains)), e.findStandbyFailure(a)
 	for domain, since := range all.down {
 		if deathAt := since.Add(deathThreshold + time.Second); !all.dead[domain] && now.Before(deathAt) {
 			result.deathAt = clock.Earliest(result.deathAt, deathAt)
@@ -248,10 +256,8 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 			hash.Write(release.AppendTag(nil, target.getDeliveryTag()))
 		}
 	}
-	for _, contact := range book.eligible {
-		if slices.ContainsFunc(contact.former, func(target Target) bool { return e.Claimed.Contains(target.getDeliveryTag()) }) {
-			fmt.Fprint(hash, contact.MovedAt.Unix()) // A further change calls for ListLostForwards.
-		}
+	for _, contact := range result.unresolved {
+		hash.Write([]byte(contact.Fingerprint))
 	}
 	result.digest = hex.EncodeToString(hash.Sum(nil)[:12]) + digestTags(book.blocked)
 	return result
@@ -265,14 +271,14 @@ func digestTags(tags release.TagSet) string {
 // buildOwedFilter leaves out two kinds of contacts that no upload has had: those who
 // turn up after the uploads have expired, and those who turn up after a change that
 // hid the list, because writing to an old address must not reveal the new one.
-func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(taggedContact) bool {
+func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(*taggedContact) bool {
 	summary, changedAt := a.State.GetRelease().Summary, a.State.GetLatestListTime()
 	isExpired := summary != nil && a.HaveUploadsExpired(now)
 	isHidden := len(e.Offered)+len(e.Delivered) > 0 &&
 		slices.ContainsFunc(a.State.ListChangesSince(changedAt.Add(-giveUpAfter)), func(change account.Change) bool { return change.RetiresLocator })
-	return func(contact taggedContact) bool {
+	return func(contact *taggedContact) bool {
 		isTooLate := isExpired && contact.index >= a.Progress.AdoptionContactCount
-		if !isTooLate && (!isHidden || !contact.LastSeen.After(changedAt)) {
+		if contact.isTracked || !isTooLate && (!isHidden || !contact.LastSeen.After(changedAt)) {
 			return true
 		}
 		return contact.hasTarget(func(target Target) bool {
@@ -283,22 +289,27 @@ func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(taggedContact
 }
 
 // assessContact sets the state in view, and returns the addresses that are pending.
-func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact taggedContact, all holdings, now time.Time) (pending []Target) {
-	isDelivered := func(target Target) bool { return e.Delivered.Contains(target.getDeliveryTag()) }
+func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact *taggedContact, all holdings, now time.Time) (pending []Target) {
+	isDelivered, targets := e.isDelivered, contact.current
 	isOnItsWay := func(target Target) bool {
 		reason, _ := all.describeFailure(target)
 		return reason == "" && all.held.Contains(target.getDeliveryTag()) && !isDelivered(target)
 	}
 	isReadable := func(target Target) bool { return isDelivered(target) && !all.dead[target.Address.Domain()] }
-	isForwarded := func(target Target) bool {
-		return e.isForwarded(contact, target, all.forwardedAt[target.Address.Domain()])
+	failingSince := now
+	if since, found := e.Unreached[contact.Fingerprint]; found && since.Before(now) {
+		failingSince = since
 	}
-	if contact.hasTarget(isReadable) || slices.ContainsFunc(contact.former, isForwarded) {
-		view.State = ContactReached
-		if !contact.hasTarget(isReadable) && contact.hasTarget(func(target Target) bool { return e.Unreadable.Contains(target.getDeliveryTag()) }) {
-			view.State, view.Reason = ContactFailing, "the update was forwarded to a relay that is unreachable"
-			view.FailingSince = clock.Earliest(e.Unreached[contact.Fingerprint], now)
+	switch {
+	case contact.isTracked && len(contact.decision.SendTo) > 0:
+		targets = slices.DeleteFunc(slices.Clone(targets), func(target Target) bool { return !slices.Contains(contact.decision.SendTo, target.Address) })
+	case contact.isTracked:
+		if view.describeDecision(contact.decision); view.State != ContactReached {
+			view.FailingSince = failingSince
 		}
+		return nil
+	case contact.hasTarget(isReadable):
+		view.State = ContactReached
 		return nil
 	}
 	// The new addresses replace a held one unless it is in flight. A relay that does not
@@ -309,14 +320,11 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 	}
 	index := slices.IndexFunc(contact.former, mayArrive)
 	isNew := func(target Target) bool { return !all.held.Contains(target.getDeliveryTag()) }
-	if index >= 0 && (!slices.ContainsFunc(contact.current, isOnItsWay) || slices.ContainsFunc(contact.current, isNew)) {
+	if index >= 0 && (!slices.ContainsFunc(targets, isOnItsWay) || slices.ContainsFunc(targets, isNew)) {
 		view.State, result.awaitedDomain = ContactHeld, contact.former[index].Address.Domain()
 		return nil
 	}
-	view.FailingSince = now
-	if since, found := e.Unreached[contact.Fingerprint]; found && since.Before(now) {
-		view.FailingSince = since
-	}
+	view.FailingSince = failingSince
 	if unusable, found := e.UnusableKeys[contact.Fingerprint]; found && unusable.CertificateHash == hashCertificate(contact.Certificate) {
 		view.State, view.Reason = ContactRefused, unusable.Reason
 		return nil
@@ -324,7 +332,7 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 
 	view.State = ContactRefused
 	isMissing := false
-	for _, target := range contact.current {
+	for _, target := range targets {
 		reason, isRefused := all.describeFailure(target)
 		switch {
 		case all.skip.Contains(target.Tag):
@@ -340,7 +348,7 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 		}
 	}
 	switch {
-	case slices.ContainsFunc(contact.current, isOnItsWay):
+	case slices.ContainsFunc(targets, isOnItsWay):
 		view.State, view.Reason, view.FailingSince = ContactHeld, "", time.Time{}
 	case isMissing:
 		view.State, view.Reason, view.FailingSince = ContactNotUploaded, "", time.Time{}
@@ -420,6 +428,9 @@ func (s *Assessment) HasNewRecipients() bool {
 	return slices.ContainsFunc(s.pending, func(contact pendingContact) bool { return !contact.isHeld })
 }
 
+// NeedsQueries reports whether the decision about a delivery waits for a query.
+func (s *Assessment) NeedsQueries() bool { return len(s.unresolved) > 0 }
+
 // IsComplete reports whether nothing is pending or on its way.
 func (s *Assessment) IsComplete() bool { return s.Stage == StageServed && len(s.pending) == 0 }
 
@@ -433,10 +444,13 @@ func (e *Evidence) Record(a *Account, assessment *Assessment, now time.Time) {
 			e.Unreached[contact.Fingerprint] = contact.FailingSince
 		}
 	}
+	if a.State.HasSiblings() && !e.LacksIDs {
+		a.State.PutRelease(account.Release{Version: e.Version, Closed: e.Closed})
+	}
 	// Progress records serve as well, so a leased account saves the writes during a surge.
 	_, hasStock := e.FindStockMailbox(a)
 	isUrgent := a.State.HasSiblings() && (!a.State.HasLease() || hasStock)
-	if assessment.Stage != StageServed || len(e.Delivered) == 0 || !isUrgent && now.Sub(e.HoldEnd) < longOutageDelay {
+	if assessment.Stage != StageServed || len(e.Delivered) == 0 || !isUrgent && now.Sub(e.HoldEnd) < summaryDelay {
 		return
 	}
 	var undelivered []release.Tag
@@ -450,25 +464,20 @@ func (e *Evidence) Record(a *Account, assessment *Assessment, now time.Time) {
 		summary.Delivered = e.Delivered
 	}
 	if known := a.State.GetRelease().Summary; known == nil || !slices.Equal(known.Undelivered, summary.Undelivered) || len(summary.Delivered) > len(known.Delivered) {
-		a.State.PutRelease(account.Release{Version: e.Version, Summary: summary})
+		a.State.PutRelease(account.Release{Version: e.Version, Summary: summary, LacksIDs: e.LacksIDs})
 	}
 }
 
 // UseSummary makes missing evidence start no second set. Call it after the relays have answered.
 //
-// A summary may only count its deliveries. While the device has found fewer, the contacts that
-// it does not name as undelivered count as reached.
-func (e *Evidence) UseSummary(a *Account, book *Book, now time.Time) {
+// A summary may only count its deliveries. If the device has found fewer, the contacts that it
+// does not name as undelivered count as having got the version, until a query says otherwise.
+func (e *Evidence) UseSummary(a *Account, book *Book) {
 	summary := a.State.GetRelease().Summary
-	switch {
-	case summary == nil:
+	if summary == nil {
 		return
-	case len(summary.Delivered) > 0 || len(e.Delivered)-len(e.Assumed) >= summary.DeliveredCount:
-		if e.addDelivered(summary.Delivered, now); len(e.Assumed) > 0 {
-			e.Delivered, e.Assumed, e.HasUsedSummary = e.Delivered.Subtract(e.Assumed), nil, false
-		}
-		return
-	case e.HasUsedSummary:
+	}
+	if e.Delivered = e.Delivered.Union(summary.Delivered); len(e.Delivered) >= summary.DeliveredCount || e.HasUsedSummary {
 		return
 	}
 	var assumed []release.Tag
@@ -479,6 +488,5 @@ func (e *Evidence) UseSummary(a *Account, book *Book, now time.Time) {
 			}
 		}
 	}
-	e.Assumed = release.NewTagSet(assumed).Subtract(e.Delivered)
-	e.Delivered, e.HasUsedSummary = e.Delivered.Union(e.Assumed), true
+	e.Delivered, e.HasUsedSummary = e.Delivered.Union(release.NewTagSet(assumed)), true
 }

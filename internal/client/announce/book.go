@@ -7,6 +7,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
@@ -16,8 +17,6 @@ import (
 type Contact struct {
 	keyupdate.Contact
 	FormerAddresses []address.Address
-	// MovedAt is the date of the contact's relay list.
-	MovedAt time.Time
 	// IsUnblocked means that the user has lifted a block or, unless IsDeleted is set, that a deleted contact has returned.
 	IsUnblocked bool
 	IsDeleted   bool
@@ -27,15 +26,22 @@ type Contact struct {
 type Target struct {
 	Address address.Address
 	Tag     release.Tag
-	// Counter is the number of times that the address or its domain was reopened.
+	// Counter is the number of reopenings of the address, plus repeatStep for each repeat since the last.
 	Counter uint32
 }
+
+const repeatStep = 1 << 8
+
+// getFirstTag returns the delivery tag before any repeat.
+func (t Target) getFirstTag() release.Tag { return t.Tag.WithCounter(t.Counter % repeatStep) }
+
+func (t Target) isRepeat() bool { return t.Counter >= repeatStep }
 
 func (t Target) getDeliveryTag() release.Tag { return t.Tag.WithCounter(t.Counter) }
 
 // Book is the address book in terms of tags.
 type Book struct {
-	eligible     []taggedContact
+	eligible     []*taggedContact
 	contactCount int
 	// known has the addresses of all contacts, eligible or not, with and without counters.
 	known release.TagSet
@@ -47,7 +53,11 @@ type Book struct {
 
 type taggedContact struct {
 	*Contact
-	current, former []Target
+	// current and former are the parts of all.
+	all, current, former []Target
+	// decision is set by Evidence.Track if isTracked.
+	decision  ledger.Decision
+	isTracked bool
 	// index is the position in the address book, which only grows at its end.
 	index int
 }
@@ -55,7 +65,7 @@ type taggedContact struct {
 // NewBook tags contacts, whose ages count from eligibilityTime.
 func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release, eligibilityTime time.Time) *Book {
 	candidates := make([]keyupdate.Contact, len(contacts))
-	tagged := make(map[cert.Fingerprint]taggedContact, len(contacts))
+	tagged := make(map[cert.Fingerprint]*taggedContact, len(contacts))
 	var known, blocked, unblocked []release.Tag
 	var excluded []Target
 	for index := range contacts {
@@ -65,6 +75,7 @@ func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release,
 			for index, mailbox := range addresses {
 				target := Target{Address: mailbox, Tag: tagger.ComputeTag(contact.Fingerprint, mailbox)}
 				if len(shared.Reopenings) > 0 {
+					// Earlier releases have reopened whole domains.
 					target.Counter = shared.CountReopenings(target.Tag) + shared.CountReopenings(tagger.ComputeTextTag(mailbox.Domain()))
 				}
 				for counter := range target.Counter + 1 {
@@ -80,7 +91,8 @@ func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release,
 		}
 		candidates[index] = contact.Contact
 		current := contact.Addresses[:min(len(contact.Addresses), cert.MaxAddresses)]
-		tagged[contact.Fingerprint] = taggedContact{contact, tagAddresses(current), tagAddresses(contact.FormerAddresses), index}
+		all := tagAddresses(slices.Concat(current, contact.FormerAddresses))
+		tagged[contact.Fingerprint] = &taggedContact{Contact: contact, all: all, current: all[:len(current)], former: all[len(current):], index: index}
 	}
 	book := &Book{excluded: excluded, contactCount: len(contacts), known: release.NewTagSet(known), blocked: release.NewTagSet(blocked), unblocked: release.NewTagSet(unblocked)}
 	for _, contact := range keyupdate.SelectEligible(candidates, eligibilityTime) {
@@ -93,8 +105,33 @@ func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release,
 func (b *Book) Contains(tag release.Tag) bool { return b.known.Contains(tag) }
 
 // hasTarget reports whether a current or former address satisfies matches.
-func (c taggedContact) hasTarget(matches func(Target) bool) bool {
-	return slices.ContainsFunc(c.current, matches) || slices.ContainsFunc(c.former, matches)
+func (c *taggedContact) hasTarget(matches func(Target) bool) bool {
+	return slices.ContainsFunc(c.all, matches)
+}
+
+func (c *taggedContact) isListed(mailbox address.Address) bool {
+	return slices.ContainsFunc(c.current, func(target Target) bool { return target.Address == mailbox })
+}
+
+func (c *Contact) readNotations() cert.Notations { return cert.ReadDeliveryNotations(c.Certificate) }
+
+// setCounters adds the repeats that e knows of to the counters.
+func (b *Book) setCounters(e *Evidence) {
+	var repeats []release.Tag
+	countRepeats := func(targets []Target) {
+		for index := range targets {
+			target := &targets[index]
+			target.Counter = e.countRepeats(*target)
+			for counter := target.Counter; counter >= repeatStep; counter -= repeatStep {
+				repeats = append(repeats, target.Tag.WithCounter(counter))
+			}
+		}
+	}
+	countRepeats(b.excluded)
+	for _, contact := range b.eligible {
+		countRepeats(contact.all)
+	}
+	b.known = b.known.Union(release.NewTagSet(repeats))
 }
 
 // hashCertificate tells whether a contact's key has changed.

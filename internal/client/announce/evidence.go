@@ -33,33 +33,31 @@ type Evidence struct {
 	// summary has shown. Offered has those that a holder has held.
 	Delivered release.TagSet `json:"delivered,omitempty"`
 	Offered   release.TagSet `json:"offered,omitempty"`
-	// DeliveredAt is when Delivered last grew.
-	DeliveredAt time.Time `json:"delivered_at,omitzero"`
-	// Withdrawn has, by domain, the tags that a holder has listed as sent by itself, and later has not.
-	Withdrawn map[string]release.TagSet `json:"withdrawn_by_domain,omitempty"`
+	// Absent has those of Delivered that a query has found absent.
+	Absent release.TagSet `json:"absent,omitempty"`
+	// Deliveries and Closed have the contacts who have got the version. Closed is like account.Release.Closed.
+	Deliveries Deliveries     `json:"deliveries,omitempty"`
+	Closed     release.TagSet `json:"closed,omitempty"`
+	// LacksIDs is like account.Release.LacksIDs.
+	LacksIDs bool `json:"lacks_ids,omitempty"`
+	// DownSince has the first observation of each outage that may still be a restart.
+	DownSince map[string]time.Time `json:"down_since,omitempty"`
+	// Lookups has the contacts whom Track has asked to look up once. The caller stores them with the evidence.
+	Lookups []cert.Fingerprint `json:"-"`
+	// receipts are from the answers of this pass.
+	receipts []holderReceipts
 	// Excluded has the tags that this device has ever skipped as blocked or deleted.
 	Excluded release.TagSet `json:"excluded,omitempty"`
-	// Claimed has the delivery tags that a closed relay's claim has shown to be forwarded.
-	Claimed release.TagSet `json:"claimed,omitempty"`
-	// Unreadable has the delivery tags of the forwards whose contact's current relays are all dead.
-	Unreadable release.TagSet `json:"unreadable,omitempty"`
-	// AwaitsProbe means that no relay has yet said whether the former target of a forward runs or is dead.
-	AwaitsProbe bool `json:"awaits_probe,omitempty"`
 	// Refused has the tags that a stock relay refused to take from this device.
 	Refused release.TagSet `json:"refused,omitempty"`
 	// HasUsedSummary means that the summary has replaced missing evidence, although it lists no
-	// deliveries. Assumed has the tags that it has added to Delivered.
-	HasUsedSummary bool           `json:"has_used_summary,omitempty"`
-	Assumed        release.TagSet `json:"assumed,omitempty"`
+	// deliveries.
+	HasUsedSummary bool `json:"has_used_summary,omitempty"`
 	// Reports has the last answer about the version from each of the account's relays.
 	Reports map[address.Address]Report `json:"reports,omitempty"`
 	// Published is the greatest release record of the version that the device has read. It shows
 	// what a sibling has uploaded to a holder that does not answer.
 	Published SkipList `json:"published,omitzero"`
-	// Outages has the unreachable domains among those on which no holder reports.
-	Outages map[string]Outage `json:"outages,omitempty"`
-	// ObservedAt is when Outages was last replaced.
-	ObservedAt time.Time `json:"observed_at,omitzero"`
 
 	// Redirected has the contacts whose earlier address had failed at an upload.
 	Redirected map[cert.Fingerprint]bool `json:"redirected,omitempty"`
@@ -105,8 +103,6 @@ type Report struct {
 	At     time.Time         `json:"at,omitzero"`
 	// Failure is set if the last request failed.
 	Failure Failure `json:"failure,omitzero"`
-	// Sent has the delivery tags that the relay had delivered itself by then.
-	Sent release.TagSet `json:"sent,omitempty"`
 	// MayHold means that an upload since the last answer may have had its effect.
 	MayHold bool `json:"may_hold,omitempty"`
 	// IsCutOff means that the relay answers, but reaches too few record relays.
@@ -126,12 +122,9 @@ type Answer struct {
 	Err       error
 	// IsUploadLost means that Err is that of an upload without a reply.
 	IsUploadLost bool
-	// HadUpload means that the relay had the version when the pass began.
-	HadUpload bool
 }
 
-// IsUnsupported reports whether the answer is from a stock relay, or from a release
-// of Vostok that has no uploads.
+// IsUnsupported reports whether the answer is from a stock relay.
 func (a Answer) IsUnsupported() bool {
 	return errors.Is(a.Err, api.ErrUnsupported) || api.HasCode(a.Err, api.CodeInvalidRequest)
 }
@@ -159,12 +152,9 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 	if e.Reports == nil {
 		e.Reports = map[address.Address]Report{}
 	}
-	e.addDelivered(answer.Delivered, now)
+	e.Delivered = e.Delivered.Union(answer.Delivered)
 	e.Published.Merge(answer.Published)
 	report := e.Reports[answer.Mailbox.Address]
-	if answer.Err == nil {
-		delete(e.Outages, answer.Mailbox.Address.Domain()) // Otherwise two short outages could count as a death.
-	}
 	switch listed := answer.findUpload(e.Version); {
 	case answer.IsUnsupported():
 		report = Report{At: now, IsUnsupported: true}
@@ -174,15 +164,16 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 		report = Report{At: now, IsCutOff: answer.IsCutOff}
 	default:
 		status := *listed
-		e.addDelivered(status.Delivered, now)
-		e.Offered = e.Offered.Union(status.Held)
-		status.Delivered, status.Groups = nil, nil
+		e.Delivered, e.Offered = e.Delivered.Union(status.Delivered), e.Offered.Union(status.Held)
+		if e.LacksIDs = e.LacksIDs || !status.HasIDs; status.HasIDs && len(status.Receipts) > 0 {
+			e.receipts = append(e.receipts, holderReceipts{status.Delivered.Subtract(status.Adopted), status.Receipts})
+		}
+		status.Delivered, status.Adopted, status.Receipts = nil, nil, nil
 		if !e.IsConfirmed && isDue(e.HoldEnd, now) && status.ReleaseIn > 0 {
 			e.HoldEnd = now.Add(time.Duration(status.ReleaseIn)) // The standby needs the minimum hold too.
 		}
-		report, e.IsConfirmed = Report{Upload: &status, At: now, Sent: listOwnDeliveries(*listed), IsCutOff: answer.IsCutOff}, true
+		report, e.IsConfirmed = Report{Upload: &status, At: now, IsCutOff: answer.IsCutOff}, true
 	}
-	e.addWithdrawn(answer.Mailbox.Address.Domain(), e.Reports[answer.Mailbox.Address].Sent.Subtract(report.Sent))
 	e.Reports[answer.Mailbox.Address] = report
 }
 
@@ -235,6 +226,11 @@ func (e *Evidence) limitHold(hold time.Duration, timers Timers) time.Duration {
 	return min(max(hold, 0), timers.Hold)
 }
 
+// MayBeReleased reports whether the hold has ended, or ends before every holder is sure to have an upload.
+func (e *Evidence) MayBeReleased(timers Timers, now time.Time) bool {
+	return e.HoldEnd.Sub(now) < timers.withDefaults().uploadTime()
+}
+
 // ComputeHold returns Upload.Hold.
 func (e *Evidence) ComputeHold(isImmediate bool, timers Timers, now time.Time) time.Duration {
 	timers = timers.withDefaults()
@@ -284,8 +280,8 @@ func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, 
 	if !assessment.standbyFailure.Since.IsZero() && assessment.Stage != StageServed {
 		e.NextCheck = clock.Earliest(e.NextCheck, assessment.standbyFailure.computeRetry(timers, now))
 	}
-	if assessment.needsPolling && age < giveUpAfter || e.AwaitsProbe {
-		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(deathThreshold))
+	if assessment.NeedsQueries() {
+		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(maxCheckInterval))
 	}
 	switch {
 	case assessment.IsHeldByDevice && now.Before(assessment.deviceReleaseAt):
@@ -295,9 +291,8 @@ func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, 
 	case len(assessment.pending) > 0 || assessment.Stage != StageServed:
 		// A holder that dies is replaced within half of the time for reach.
 		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(min(max(age/8, timers.Hold/4), maxCheckInterval)))
-	case age < giveUpAfter:
-		// Only a loss can change anything, and the relay signals those as well.
-		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(max(age, longOutageDelay)))
+	case age < summaryDelay:
+		e.NextCheck = clock.Earliest(e.NextCheck, e.HoldEnd.Add(summaryDelay))
 	}
 }
 

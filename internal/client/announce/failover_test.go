@@ -13,7 +13,6 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
-	"example.org/vostok/internal/knownissue"
 )
 
 var failoverTagger = release.NewTagger([32]byte{})
@@ -99,19 +98,6 @@ func TestClockThatIsSetBackRestartsNoHold(t *testing.T) {
 	}
 }
 
-// The observer has restarted, and has not connected to the relay since.
-func TestAnswerOfARelayEndsItsOutage(t *testing.T) {
-	f := newFailover(t, nil, SkipList{})
-	holder := f.answers[0].Mailbox
-	destinations := map[string]api.Destination{holder.Address.Domain(): {}}
-	f.evidence.ApplyObservations(destinations, f.now.Add(-deathThreshold))
-	f.evidence.ApplyAnswer(Answer{Mailbox: holder}, f.now.Add(-time.Minute))
-	f.evidence.ApplyObservations(destinations, f.now)
-	if outage := f.now.Sub(f.evidence.Outages[holder.Address.Domain()].Since); outage != 0 {
-		t.Errorf("the outage has lasted %v, expected 0", outage)
-	}
-}
-
 func TestNewAddressBesideAKeptOneWaitsForTheFormerOne(t *testing.T) {
 	contact, redirect := newMovedContact("first")
 	contact.Addresses = append(contact.Addresses, "kept@other.test")
@@ -122,16 +108,4 @@ func TestNewAddressBesideAKeptOneWaitsForTheFormerOne(t *testing.T) {
 	if steps := f.planUploads(contact).Steps; len(steps) > 0 {
 		t.Errorf("the uploads are %+v, expected none", steps)
 	}
-}
-
-// An empty api.Destination is the answer of an observer whose first probe has not ended.
-func TestKnownIssueUnprobedDomainCountsAsDead(t *testing.T) {
-	contact, redirect := newMovedContact("first")
-	f := newFailover(t, &api.UploadStatus{Delivered: redirect.Successors}, SkipList{})
-	destinations := map[string]api.Destination{"current.test": {}}
-	f.evidence.ApplyObservations(destinations, f.now.Add(-deathThreshold))
-	f.evidence.ApplyObservations(destinations, f.now)
-	assessment := f.evidence.Assess(f.account, NewBook([]Contact{contact}, failoverTagger, account.Release{}, firstMoveAt), nil, Timers{}, f.now)
-	state := assessment.Contacts[0].State
-	knownissue.ExpectFailure(t, state == ContactReached, "the contact is %s, expected reached", state)
 }

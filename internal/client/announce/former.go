@@ -11,7 +11,7 @@ import (
 // replaceFormerAddresses skips the addresses that a pending contact has left, because their
 // drains would repeat the update. That includes those in no upload that this device has seen: a
 // holder that does not answer may have one, and a sibling that has missed the move may add one.
-func (s *Assessment) replaceFormerAddresses(contact taggedContact, pending []Target, maxTagCount int) {
+func (s *Assessment) replaceFormerAddresses(contact *taggedContact, pending []Target, maxTagCount int) {
 	for _, former := range contact.former {
 		if len(s.replaced) < maxTagCount {
 			s.replaced = append(s.replaced, former.Tag)
@@ -31,7 +31,7 @@ type heldAddresses struct {
 
 // findHeldFormerAddresses includes the holders that have stopped answering, because they may return.
 // A delivery to a dead relay replaces no other, unless it is certain to follow the device's verdict.
-func (e *Evidence) findHeldFormerAddresses(contact taggedContact, all holdings) (held heldAddresses) {
+func (e *Evidence) findHeldFormerAddresses(contact *taggedContact, all holdings) (held heldAddresses) {
 	for _, former := range contact.former {
 		tag, domain := former.getDeliveryTag(), former.Address.Domain()
 		for _, report := range e.Reports {

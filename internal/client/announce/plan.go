@@ -86,6 +86,15 @@ type Recipient struct {
 	Targets []Target
 }
 
+// ListIDs returns the ID of each of Targets.
+func (r Recipient) ListIDs(key account.DeliveryKey, version uint32) (ids []api.DeliveryID) {
+	salt := cert.ReadDeliveryNotations(r.Certificate).Salt
+	for _, target := range r.Targets {
+		ids = append(ids, key.DeriveUpdateID(r.Fingerprint, salt, version, target.Address, target.Counter%repeatStep))
+	}
+	return ids
+}
+
 // Plan is the uploads that are missing.
 type Plan struct {
 	Steps      []Step
@@ -387,9 +396,4 @@ func (e *Evidence) MarkRedirected(assessment *Assessment) {
 			e.Redirected[contact.Fingerprint] = true
 		}
 	}
-}
-
-// FindTarget returns the target for one of the recipient's addresses.
-func (r Recipient) FindTarget(mailbox address.Address) Target {
-	return r.Targets[slices.Index(r.Addresses, mailbox)]
 }

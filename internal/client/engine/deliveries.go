@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/query"
@@ -29,7 +30,10 @@ const (
 )
 
 // surveyDeliveries reads the state of every watched domain, and makes the queries that are due.
-func (c *Client) surveyDeliveries(ctx context.Context, options outgoing.QueryOptions) (ledger.Domains, error) {
+func (c *Client) surveyDeliveries(ctx context.Context, options outgoing.QueryOptions) (_ ledger.Domains, err error) {
+	if options.Domains, err = profile.Read(c.Profile, move.ListDomains); err != nil {
+		return nil, err
+	}
 	options.IsSurvey = true
 	return c.Outgoing.QueryDeliveries(ctx, options)
 }

@@ -1,8 +1,10 @@
 package move
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,11 +13,13 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/release"
 )
 
@@ -80,6 +84,11 @@ type pass struct {
 	contacts []announce.Contact
 	book     *announce.Book
 	evidence *announce.Evidence
+	// storedEvidence is as it was loaded, and watchedDomains the result of ListDomains then.
+	storedEvidence []byte
+	watchedDomains []string
+	// input has what all decisions about deliveries share.
+	input ledger.Input
 	// answers is in the order of the account's mailboxes.
 	answers    []announce.Answer
 	assessment *announce.Assessment
@@ -173,7 +182,12 @@ func (p *pass) load(ctx context.Context) (err error) {
 	if p.contacts, err = p.readContacts(ctx); err != nil {
 		return err
 	}
-	if p.evidence, err = profile.Read(p.Profile, loadEvidence); err != nil {
+	if err := p.Store.View(ctx, func(tx *store.Tx) (err error) {
+		stored, _, stateErr := tx.GetState(evidenceStateName)
+		p.storedEvidence = stored.Value
+		p.evidence, err = loadEvidence(tx)
+		return cmp.Or(stateErr, err, p.loadRelayStates(tx))
+	}); err != nil {
 		return err
 	}
 	p.evidence.Follow(p.account)
@@ -193,7 +207,12 @@ func (p *pass) tagContacts() {
 	p.book = announce.NewBook(contacts, p.keys.newTagger(), p.account.State.GetRelease(), p.account.State.GetLatestListTime())
 }
 
-func (p *pass) assess() {
+func (p *pass) assess() { p.assessAnswers(nil) }
+
+// assessAnswers takes the answers to the evidence's questions.
+func (p *pass) assessAnswers(answers map[cert.Fingerprint]ledger.Answers) {
+	p.input.Now = p.getTime()
+	p.evidence.Track(p.account, p.book, p.input, answers)
 	p.assessment = p.evidence.Assess(p.account, p.book, p.answers, p.GetTimers(), p.getTime())
 }
 
@@ -212,13 +231,11 @@ func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) 
 		return time.Time{}, err
 	}
 	if !isNeeded && !p.IsForced && !hasLostHolder {
-		if p.assessment.Stage == p.account.GetStage() {
-			return next, nil
-		}
-		return next, p.save(ctx)
+		return clock.Earliest(next, p.assessment.ReviewAt), p.saveIfChanged(ctx)
 	}
-	if err := p.gatherEvidence(ctx); err != nil {
-		return time.Time{}, err
+	queryErr := p.gatherEvidence(ctx)
+	if _, isRelayFailure := errors.AsType[profile.RelayFailure](queryErr); queryErr != nil && !isRelayFailure {
+		return time.Time{}, queryErr
 	}
 	failure, err := p.uploadPending(ctx)
 	if err == nil && p.assessment.IsDueOnDevice(p.getTime()) {
@@ -228,13 +245,13 @@ func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) 
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return time.Time{}, err
 	}
-	p.evidence.Finish(p.assessment, failure, p.GetTimers(), p.getTime())
+	p.evidence.Finish(p.assessment, cmp.Or(failure, queryErr), p.GetTimers(), p.getTime())
 	p.assess()
 	if err = p.save(ctx); err == nil && slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return answer.Err == nil }) {
 		// This follows the uploads, so that a contact's relay cannot delay them.
 		err = p.Records.MergeFallbackRecord(ctx, p.account, p.contacts)
 	}
-	return p.evidence.NextCheck, err
+	return clock.Earliest(p.evidence.NextCheck, p.assessment.ReviewAt), err
 }
 
 // hasLostHolder reports whether a holder has begun to fail since the last requests.
@@ -251,12 +268,31 @@ func (p *pass) hasLostHolder(tx *store.Tx) (bool, error) {
 	return false, nil
 }
 
+// saveIfChanged is for a pass without requests, in which contacts, domains or time can still change a decision.
+func (p *pass) saveIfChanged(ctx context.Context) error {
+	encoded, err := json.Marshal(p.evidence)
+	if err != nil || p.assessment.Stage == p.account.GetStage() && bytes.Equal(encoded, p.storedEvidence) && slices.Equal(p.assessment.Domains, p.watchedDomains) {
+		return err
+	}
+	return p.save(ctx)
+}
+
 func (p *pass) save(ctx context.Context) error {
 	return p.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
 		a.State.Merge(p.account.State)
 		unreachedCount := len(p.evidence.Unreached)
 		if p.evidence.Record(a, p.assessment, now); len(p.evidence.Unreached) > unreachedCount {
 			tx.NotifyWatcher() // They need lookups.
+		}
+		for _, contact := range p.evidence.Lookups {
+			if err := tx.RequestLookup(contact); err != nil {
+				return err
+			}
+		}
+		if !slices.Equal(p.assessment.Domains, p.watchedDomains) {
+			if err := profile.SaveJSONState(tx, domainsStateName, p.assessment.Domains); err != nil {
+				return err
+			}
 		}
 		return profile.SaveJSONState(tx, evidenceStateName, p.evidence)
 	})

@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
@@ -92,8 +92,8 @@ func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact
 				Contact: keyupdate.Contact{
 					Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, LastSeen: row.LastSeen, Blocked: row.Blocked,
 				},
-				FormerAddresses: row.FormerAddresses, MovedAt: time.Unix(int64(row.Version), 0),
-				IsUnblocked: !row.Blocked && (row.BlockRevision != 0 || !row.DeletedAt.IsZero()), IsDeleted: row.IsDeleted(),
+				FormerAddresses: row.FormerAddresses,
+				IsUnblocked:     !row.Blocked && (row.BlockRevision != 0 || !row.DeletedAt.IsZero()), IsDeleted: row.IsDeleted(),
 			})
 			return nil
 		})
@@ -105,8 +105,10 @@ func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact
 // recipients of one chunk, in random order, and neither a key ID nor a payload.
 func (p *pass) buildChunks(sessionKey keyupdate.SessionKey, recipients []announce.Recipient) ([]api.Group, error) {
 	contacts := make([]keyupdate.Contact, len(recipients))
+	key, ids := account.NewDeliveryKey(p.Identity), make([][]api.DeliveryID, len(recipients))
 	for index, recipient := range recipients {
 		contacts[index] = recipient.Contact
+		ids[index] = recipient.ListIDs(key, p.evidence.Version)
 	}
 	chunks, skipped, err := keyupdate.BuildChunks(sessionKey, contacts, p.getTime(), rand.Reader)
 	if len(skipped) > 0 {
@@ -117,9 +119,10 @@ func (p *pass) buildChunks(sessionKey keyupdate.SessionKey, recipients []announc
 	for index, chunk := range chunks {
 		groups[index].SEIPDVersion = chunk.SEIPDVersion
 		for _, entry := range chunk.Recipients {
-			target := recipients[entry.ContactIndex].FindTarget(entry.Address)
+			position := slices.Index(recipients[entry.ContactIndex].Addresses, entry.Address)
+			target, id := recipients[entry.ContactIndex].Targets[position], ids[entry.ContactIndex][position]
 			groups[index].Recipients = append(groups[index].Recipients,
-				api.TaggedRecipient{Address: entry.Address, Tag: target.Tag, Counter: target.Counter, KeyPacket: entry.KeyPacket})
+				api.TaggedRecipient{Address: entry.Address, Tag: target.Tag, Counter: target.Counter, ID: id, KeyPacket: entry.KeyPacket})
 		}
 	}
 	return groups, err

@@ -26,18 +26,14 @@ func (p *pass) gatherAnswers(ctx context.Context) {
 		}
 	} else {
 		p.askRelays(ctx, selectMailboxes(p.evidence.HasUpload))
-		if p.applyLosses(); !p.isSettled() || len(p.evidence.ListFailingHolders()) > 0 {
+		if !p.isSettled() || p.evidence.HasOnlyStockRelays(p.account) {
 			p.askRelays(ctx, mailboxes)
-			p.applyLosses()
-			p.applyLocalLosses(ctx)
 			p.askRetiredHolders(ctx)
 		}
 	}
 	if slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return answer.Err == nil || answer.IsUnsupported() }) {
-		p.evidence.UseSummary(p.account, p.book, p.getTime())
+		p.evidence.UseSummary(p.account, p.book)
 	}
-	p.observeUnmonitoredDomains(ctx)
-	p.reopenLostForwards(ctx)
 }
 
 // askRetiredHolders reads the deliveries of holders whose drains ended while the device was off.
@@ -55,7 +51,8 @@ func (p *pass) askRetiredHolders(ctx context.Context) {
 	}
 }
 
-// gatherEvidence is gatherAnswers, after which the hold and p.assessment are up to date.
+// gatherEvidence makes the requests after which the hold and p.assessment are up to date. A
+// profile.RelayFailure means that only the queries have failed.
 //
 // A device that was off may know a contact only at an address that they have left, while
 // another device has reached them at the new one. So new recipients need a fetch first.
@@ -77,31 +74,21 @@ func (p *pass) gatherEvidence(ctx context.Context) error {
 	if p.applyHold(); !p.HasFetched && p.assessment.HasNewRecipients() {
 		return ErrNeedsFetch
 	}
-	return nil
-}
-
-// askAgain concurrently repeats the requests of the selected answers.
-func (p *pass) askAgain(ctx context.Context, isSelected func(announce.Answer) bool) {
-	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
-	defer cancel()
-	answers := slices.DeleteFunc(slices.Clone(p.answers), func(first announce.Answer) bool { return !isSelected(first) })
-	var requests sync.WaitGroup
-	for index, first := range answers {
-		requests.Go(func() {
-			answers[index] = p.askRelay(ctx, first.Mailbox)
-			answers[index].HadUpload = first.HadUpload
-		})
+	err := p.queryDeliveries(ctx, !p.hasSaved && p.evidence.MayBeReleased(p.GetTimers(), p.getTime()), false)
+	if !p.hasSaved && p.assessment.HasNewRecipients() {
+		if !p.HasFetched {
+			return ErrNeedsFetch
+		}
+		p.askRelays(ctx, p.account.ListMailboxes())
+		p.applyHold()
 	}
-	requests.Wait()
-	for _, answer := range answers {
-		p.applyAnswer(answer)
-	}
+	return err
 }
 
 // isSettled reports whether the answers so far leave nothing to upload anywhere.
 func (p *pass) isSettled() bool {
 	p.assess()
-	return p.assessment.IsComplete() && !p.evidence.HoldEnd.IsZero() && !p.evidence.HasUnmonitoredDeliveries(p.book)
+	return p.assessment.IsComplete() && !p.evidence.HoldEnd.IsZero()
 }
 
 func (p *pass) applyHold() {
@@ -166,7 +153,7 @@ func (p *pass) askRelays(ctx context.Context, mailboxes []announce.Mailbox) {
 // askRelay lists the relay's uploads. Unless they are all delivered, it also reads the
 // version's progress and release records through the relay, which shows whether it can connect out.
 func (p *pass) askRelay(ctx context.Context, mailbox announce.Mailbox) announce.Answer {
-	answer := announce.Answer{Mailbox: mailbox, HadUpload: p.evidence.HasUpload(mailbox)}
+	answer := announce.Answer{Mailbox: mailbox}
 	if mailbox.Address != p.created {
 		list, err := p.API.ListUploads(ctx, mailbox.Credentials, false)
 		if answer.Uploads, answer.Err = list.Uploads, err; err != nil {

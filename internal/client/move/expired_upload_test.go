@@ -62,14 +62,16 @@ func TestLaterRestoreCausesNoUpdateAfterTheUploadHasExpired(t *testing.T) {
 		"1m move alice new\n3h jump 33d\n+10m backup far\n+2m restore far\n+5m send dave carol\n+20m online alice for=30m", simtest.Options{})
 }
 
-// The late delivery to dave is the holder's last progress, so that to carol may follow the backup.
-func TestKnownIssueRestoreRepeatsAnExpiredUpdate(t *testing.T) {
+// The delivery to carol precedes the backup, and the holder's last one follows it.
+func TestRestoreOfABackupWithOnlySomeDeliveriesRepeatsNoneOfThem(t *testing.T) {
 	const steps = "user dave spare offline\nknows alice dave\n" +
 		"1m move alice new\n5m kill spare for=80m\n1h backup far\n150m restore far\n3h jump 33d\n+1m online alice for=30m"
 	runScriptWithoutVerdict(t, offlineMover+steps, func(w *simtest.World) {
 		time.Sleep(4 * time.Hour)
 		counts := getStatus(t, w, "alice").Contacts
-		knownissue.ExpectFailure(t, counts.Repaired == 0, "the contacts are %+v, expected no repaired one", counts)
+		if counts.Repaired != 0 {
+			t.Errorf("the contacts are %+v, expected no repaired one", counts)
+		}
 	})
 }
 

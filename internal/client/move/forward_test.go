@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/simtest"
 )
 
@@ -80,23 +79,27 @@ func TestForwardCountsAsReachedOnceItsTargetReturns(t *testing.T) {
 	}})
 }
 
-func TestKnownIssueContactsChangeRepeatsAForwardedUpdate(t *testing.T) {
+func TestContactsChangeRepeatsNoForwardedUpdate(t *testing.T) {
 	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n1h close far\n2h add carol second"
 	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
 		time.Sleep(3 * time.Hour)
 		counts := getStatus(t, w, "alice").Contacts
-		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
+		if counts.Redirected != 0 {
+			t.Errorf("the contacts are %+v, expected no redirected one", counts)
+		}
 	})
 }
 
 // Carol has applied the forward. After the expiry she leaves its target, which closes without having had contact with alice's relay.
-func TestKnownIssueShutdownOfAForwardsTargetRepeatsAnUpdate(t *testing.T) {
+func TestShutdownOfAForwardsTargetRepeatsNoUpdate(t *testing.T) {
 	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n1h close far\n90m sync carol\n2h jump 35d\n" +
 		"+1m partition alice for=1h\n+1m notice spare in=1h suggest=second\n+1m move carol second stay=30m\n+40m close spare"
 	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
 		time.Sleep(5 * time.Hour)
 		counts := getStatus(t, w, "alice").Contacts
-		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
+		if counts.Redirected != 0 {
+			t.Errorf("the contacts are %+v, expected no redirected one", counts)
+		}
 	})
 }
 
@@ -115,12 +118,14 @@ func TestForwardIsRepeatedAfterARollbackOfItsTargetButNotAfterARestart(t *testin
 }
 
 // The forward waits for its target until after the snapshot.
-func TestKnownIssueRollbackToJustBeforeAForwardLosesIt(t *testing.T) {
+func TestRollbackToJustBeforeAForwardRepeatsIt(t *testing.T) {
 	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare\n6m partition spare from=far for=30m\n30m backup spare\n1h close far\n90m rollback spare"
 	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
 		time.Sleep(3 * time.Hour)
 		counts := getStatus(t, w, "alice").Contacts
-		knownissue.ExpectFailure(t, counts.Redirected == 1, "the contacts are %+v, expected a redirected one", counts)
+		if counts.Redirected != 1 {
+			t.Errorf("the contacts are %+v, expected a redirected one", counts)
+		}
 	})
 }
 
@@ -136,12 +141,14 @@ func TestRunningDeviceAsksAgainAboutTheFormerTargetOfAForward(t *testing.T) {
 }
 
 // Dave had left spare before the forward, which he has applied.
-func TestKnownIssueRestoreOfAnEarlierRelayRepeatsAForwardedUpdate(t *testing.T) {
+func TestRestoreOfAnEarlierRelayRepeatsNoForwardedUpdate(t *testing.T) {
 	const steps = "user dave spare offline\ncontacts alice dave\n0s move dave far now\n0s backup spare\n20m notice far in=1h suggest=second\n21m move alice new\n25m move dave second\n25m move carol second\n" +
 		"80m close far\n100m sync dave\n110m restore spare\n2h jump 35d\n+30m move dave other stay=1h"
 	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
 		time.Sleep(5 * time.Hour)
 		counts := getStatus(t, w, "alice").Contacts
-		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
+		if counts.Redirected != 0 {
+			t.Errorf("the contacts are %+v, expected no redirected one", counts)
+		}
 	})
 }

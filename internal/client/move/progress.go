@@ -33,6 +33,10 @@ func (c *Service) GetProgressAfter(ctx context.Context, refresh bool, waitForReq
 	if refresh && p.evidence != nil {
 		p.gatherAnswers(ctx)
 		p.applyHold()
+		// After a failure, the stored states of the domains decide.
+		p.input.IsForced = true
+		p.assess()
+		p.LogFailure(ctx, "ask about updates", p.queryDeliveries(ctx, false, true))
 		waitForRequests()
 		// Run may have learned an address during the requests, which may also have used up ctx.
 		if _, err := p.reloadContacts(context.WithoutCancel(ctx)); err != nil {
@@ -133,9 +137,10 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	tagger := c.deriveKeys(&a.Account).newTagger()
 	var scopes []release.Tag
 	for _, mailbox := range slices.Concat(contact.Addresses, contact.FormerAddresses) {
-		if tag := tagger.ComputeTag(contact.Fingerprint, mailbox); evidence.Offered.Contains(tag) || evidence.Delivered.Contains(tag) {
-			scopes = append(scopes, tag)
-		}
+		scopes = append(scopes, tagger.ComputeTag(contact.Fingerprint, mailbox))
+	}
+	if !slices.ContainsFunc(scopes, func(tag release.Tag) bool { return evidence.Offered.Contains(tag) || evidence.Delivered.Contains(tag) }) {
+		scopes = nil
 	}
 	switch {
 	case len(scopes) > 0 && message.Date.Before(expiredAt):

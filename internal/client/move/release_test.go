@@ -87,7 +87,9 @@ func TestBriefFaultOfAHolderRepeatsNothing(t *testing.T) {
 
 func TestLongFaultOfAHolderRepeatsNothing(t *testing.T) {
 	for name, schedule := range map[string]string{
-		"clock is set forward": offlineMover + "0s move alice new\n2m wrong_clock new 1h\n8m move alice spare",
+		"clock is set forward":    offlineMover + "0s move alice new\n2m wrong_clock new 1h\n8m move alice spare",
+		"stops before its report": withStandby + "1m crash new relay.outbox.before-report for=30m\n1h sync bob",
+		"loses its disk":          withStandby + "1m crash new relay.outbox.before-report for=2m\n13m30s erase new\n1h sync bob",
 	} {
 		t.Run(name, func(t *testing.T) { runStrictly(t, schedule, simtest.Options{}) })
 	}

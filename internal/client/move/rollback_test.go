@@ -20,3 +20,12 @@ func TestRestartAfterARollbackOfTheHolderRepeatsNoUpdate(t *testing.T) {
 		t.Errorf("%d deliveries and the violations %q, expected 1 and none", result.Summary.ContactDeliveries, result.Violations)
 	}
 }
+
+// No device has seen the holder list the delivery.
+func TestTwoUnobservedRollbacksLoseNoUpdate(t *testing.T) {
+	result := runWithoutVerdict(t, network+"user alice old offline\nuser dave far offline\ncontacts alice dave\n"+
+		"0s add alice new\n5m backup new\n6m backup far\n20m rollback new\n30m rollback far\n35m sync alice")
+	if result.Summary.ContactDeliveries == 0 {
+		t.Errorf("no mailbox has the update: %q", result.Violations)
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/simtest"
 )
 
@@ -38,10 +37,11 @@ func TestOneLossRepeatsAnUnmonitoredUpdateOnce(t *testing.T) {
 	}
 }
 
-// Alice's relay has stopped watching carol's, and her device asks about it only once.
-func TestKnownIssueRestoreAfterTheExpiryLosesAnUpdate(t *testing.T) {
+func TestRestoreAfterTheExpiryLosesNoUpdate(t *testing.T) {
 	result := runWithoutVerdict(t, offlineMover+"0s backup far\n1m move alice new\n3h jump 33d\n+1m restore far\n+10m online alice for=1h")
-	knownissue.ExpectFailure(t, result.Summary.Promises.Reach.Violations == 0, "the violations are %q, expected none", result.Violations)
+	if result.Summary.Promises.Reach.Violations != 0 {
+		t.Errorf("the violations are %q, expected none", result.Violations)
+	}
 }
 
 // The stored clock offset is still that of the slow clock.
@@ -55,19 +55,23 @@ func TestCorrectedClockHidesNoLossOfAnUpdate(t *testing.T) {
 }
 
 // Dave's relay returns after the second restore of carol's.
-func TestKnownIssueLaterDeliveryHidesASecondLoss(t *testing.T) {
+func TestLaterDeliveryHidesNoSecondLoss(t *testing.T) {
 	result := runWithoutVerdict(t, network+"user alice old offline\nuser dave second\ncontacts alice carol dave\n"+
 		"0s backup far\n0s kill second for=100m\n1m move alice new\n30m restore far\n40m online alice for=30m\n90m restore far\n3h jump 33d\n+1m online alice for=30m")
-	knownissue.ExpectFailure(t, result.Summary.Promises.Reach.Violations == 0, "the violations are %q, expected none", result.Violations)
+	if result.Summary.Promises.Reach.Violations != 0 {
+		t.Errorf("the violations are %q, expected none", result.Violations)
+	}
 }
 
 // Alice sees the delivery after the correction, with the stored offset of the slow clock. The backup has the update.
-func TestKnownIssueCorrectedClockRepeatsAnUpdateAfterALosslessRestore(t *testing.T) {
+func TestCorrectedClockRepeatsNoUpdateAfterALosslessRestore(t *testing.T) {
 	const steps = "0s wrong_clock alice -6h for=2m\n1m add alice new stay=0s\n6m online alice for=16m\n23m destroy new\n" +
 		"29m online alice for=19m\n50m backup far\n51m restore far\n57m online alice for=40m"
 	runScriptWithoutVerdict(t, offlineMover+steps, func(w *simtest.World) {
 		time.Sleep(3 * time.Hour)
 		counts := getStatus(t, w, "alice").Contacts
-		knownissue.ExpectFailure(t, counts.Repaired == 0, "the contacts are %+v, expected no repaired one", counts)
+		if counts.Repaired != 0 {
+			t.Errorf("the contacts are %+v, expected no repaired one", counts)
+		}
 	})
 }

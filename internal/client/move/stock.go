@@ -21,7 +21,7 @@ import (
 )
 
 // This file supports relays that take no uploads: stock chatmail relays, which offer
-// only SMTP and IMAP, and releases of Vostok from before uploads.
+// only SMTP and IMAP.
 
 const (
 	deviceOutboxStateName = "stock_outbox"
@@ -97,7 +97,7 @@ func (p *pass) sendFromDevice(ctx context.Context) (relayErr, err error) {
 				deliveredTags = append(deliveredTags, message.Tags[position])
 			}
 		}
-		p.evidence.Delivered = p.evidence.Delivered.Union(release.NewTagSet(deliveredTags))
+		p.evidence.Delivered, p.evidence.LacksIDs = p.evidence.Delivered.Union(release.NewTagSet(deliveredTags)), true
 		p.evidence.Refused = p.evidence.Refused.Union(release.NewTagSet(refusedTags))
 		outbox.Messages = slices.Delete(outbox.Messages, index, index+1)
 		if err := p.saveDeviceOutbox(ctx, outbox); err != nil {

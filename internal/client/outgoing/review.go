@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
 	"time"
 
@@ -53,7 +52,7 @@ func (c *Service) newReviewer(tx *store.Tx) (*reviewer, error) {
 	stored, accountErr := records.LoadAccount(tx)
 	facts, err := tx.LoadFacts()
 	return &reviewer{service: c, tx: tx, account: stored, contacts: make(map[profile.Fingerprint]recipient), input: ledger.Input{
-		Now: c.Clock.Now(), Jitter: float64(crc32.ChecksumIEEE([]byte(c.GetDeviceID()))) / (1 << 32), Facts: facts, Domains: make(ledger.Domains),
+		Now: c.Clock.Now(), Jitter: c.GetJitter(), Facts: facts, Domains: make(ledger.Domains),
 		MaxLatency: max(cmp.Or(c.Options.Announcement.LookupDelay, defaultMaxLatency), time.Duration(float64(minRealMaxLatency)*c.Clock.Scale())),
 	}}, errors.Join(accountErr, err)
 }

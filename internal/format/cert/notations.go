@@ -1,6 +1,7 @@
 package cert
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -87,6 +88,25 @@ func (c *Certificate) Salt() Salt {
 func (c *Certificate) ForbidsGossip() bool {
 	flags, _ := c.readDeliveryNotation()
 	return flags&noGossipFlag != 0
+}
+
+// IsFlagged reports whether mailbox is in Flagged.
+func (n Notations) IsFlagged(mailbox address.Address) bool {
+	return slices.Contains(n.Flagged, mailbox)
+}
+
+// ReadDeliveryNotations returns the flags and the salt in the output of [Certificate.Bytes]. It
+// does not parse a certificate without them.
+func ReadDeliveryNotations(encoded []byte) Notations {
+	if !bytes.Contains(encoded, []byte(deliveryNotation)) {
+		return Notations{}
+	}
+	certificate, err := ParseTrusted(encoded)
+	if err != nil {
+		return Notations{}
+	}
+	flagged := slices.DeleteFunc(slices.Clone(certificate.relayList.Addresses), func(listed address.Address) bool { return !certificate.IsFlagged(listed) })
+	return Notations{Flagged: flagged, Salt: certificate.Salt()}
 }
 
 func (c *Certificate) readDeliveryNotation() (flags byte, salt Salt) {

@@ -207,7 +207,7 @@ func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, blobs map[store.Bl
 			}
 		}
 		// The first attempts have most recipients, so the limit drops later ones.
-		u.attempts, hasSent = append(u.attempts[:min(len(u.attempts), maxAttempts-1)], attempt{ticket: ticket}), true
+		u.attempts, hasSent = append(u.attempts[:min(len(u.attempts), maxAttempts-1)], ticket), true
 		t.hasSettled = t.hasSettled || len(targets) == 1 && targets[0].domain == s.options.Domain
 	}
 	if hasSent && !t.hasSent {

@@ -336,7 +336,7 @@ func (s *Service) expireUpload(tx *store.Tx, reference []byte) error {
 	if err := deleteUpload(tx, u); err != nil || u.hasNewer || len(u.delivered) == 0 || now.Sub(u.expiresAt) > evidenceLifetime {
 		return err
 	}
-	u.groups, u.attempts, u.exceptions, u.needsReport = nil, nil, nil, false
+	u.groups, u.attempts, u.adopted, u.exceptions, u.needsReport = nil, nil, u.delivered, nil, false
 	s.expiry.Add(tx, now.Add(Lifetime), reference)
 	_, err = s.saveUpload(tx, u, nil)
 	return err

@@ -53,7 +53,7 @@ func TestUploadRowRoundTrips(t *testing.T) {
 	u.hasNewer, u.publishedSequence, u.isAdvisory, u.waits = true, 11, true, waitTimes{now, now.Add(time.Hour), now.Add(time.Second), now.Add(2 * time.Second), seenProgress{12, 13, now.Add(time.Minute)}}
 	u.redirects = []api.Redirect{{Former: release.TagSet{21}, Successors: release.TagSet{22, 23}}}
 	u.groups[0].destinations[1].ticket, u.groups[0].destinations[2].retryAt = queue.Ticket{Epoch: 3, Sequence: 4}, now
-	u.attempts = []attempt{{queue.Ticket{Epoch: 3, Sequence: 4}, []string{"d1.test"}}}
+	u.attempts = []queue.Ticket{{Epoch: 3, Sequence: 4}}
 	u.exceptions = map[release.Tag]api.UndeliveredRecipient{3: {Address: "user@d2.test", Refused: true, Reason: "no"}}
 	decoded, err := decodeUpload(u.identifier, encodeUpload(u), func(entry group) ([]byte, error) { return packed.encoded[entry.indexOffset:], nil })
 	if err != nil || !reflect.DeepEqual(decoded, u) {

@@ -159,15 +159,14 @@ func encodeUpload(u *upload) []byte {
 		PutInt(int64(u.recipientCount)).PutInt(int64(u.leaseCount)).PutInt(int64(u.forcedCount)).PutInt(int64(u.takeoverCount))
 	putStrings(row, u.recordRelays)
 	row.PutUint(uint64(len(u.attempts)))
-	for _, entry := range u.attempts {
-		putStrings(row.PutUint(entry.ticket.Epoch).PutUint(entry.ticket.Sequence), entry.resentDomains)
+	for _, ticket := range u.attempts {
+		row.PutUint(ticket.Epoch).PutUint(ticket.Sequence)
 	}
 	row.PutUint(uint64(len(u.exceptions)))
 	for _, tag := range slices.Sorted(maps.Keys(u.exceptions)) {
 		failure := u.exceptions[tag]
 		row.PutUint(uint64(tag)).PutString(failure.Address.String()).PutBool(failure.Refused).PutString(failure.Reason)
 	}
-	// A row of legacyRowVersion has the same fields up to here.
 	row.PutUint(u.publishedSequence).PutBool(u.hasNewer).PutTime(u.waits.readySince).PutTime(u.waits.failingSince)
 	row.PutUint(u.waits.claim.sequence).PutUint(u.waits.claim.claimant).PutTime(u.waits.claim.since).PutBool(u.isAdvisory).PutTime(u.waits.pausedSince)
 	encodeRedirects(row.PutTime(u.waits.replacedSince), u.redirects)
@@ -193,7 +192,9 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 	u.recipientCount, u.leaseCount, u.forcedCount, u.takeoverCount = int(row.ReadInt()), int(row.ReadInt()), int(row.ReadInt()), int(row.ReadInt())
 	u.recordRelays = readStrings(row)
 	for range row.ReadCount() {
-		u.attempts = append(u.attempts, attempt{readTicket(row), readStrings(row)})
+		if u.attempts = append(u.attempts, readTicket(row)); version < rowVersion {
+			readStrings(row) // The domains that had lost the attempt.
+		}
 	}
 	if count := row.ReadCount(); count > 0 {
 		u.exceptions = make(map[release.Tag]api.UndeliveredRecipient, count)

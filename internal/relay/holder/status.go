@@ -60,40 +60,22 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 		Version: u.version, ReleaseIn: api.Duration(max(u.holdEnd.Sub(now), 0)), IsStandby: u.isStandby,
 		Revision: uint32(u.sealedRelease.Sequence), Skip: u.skip, Adopted: u.adopted, RecipientCount: u.recipientCount,
 		LeaseCount: u.leaseCount, ForcedCount: u.forcedCount, TakeoverCount: u.takeoverCount,
-		Down: map[string]api.Duration{}, Forwarded: map[string]api.Duration{}, Receipts: map[string]api.Position{}, HasIDs: !u.lacksIDs,
+		Down: map[string]api.Duration{}, Receipts: map[string]api.Position{}, HasIDs: !u.lacksIDs,
 	}
 	wallTime, knowsAllAttempts := s.options.Clock.Now(), len(u.attempts) < maxAttempts
-	var unforwarded []string
-	for index := range u.attempts {
-		entry := &u.attempts[index]
-		progress, err := s.getProgress(reader, u.owner, entry.ticket)
+	for _, ticket := range u.attempts {
+		progress, err := s.getProgress(reader, u.owner, ticket)
 		if err != nil {
 			return status, err
 		}
 		// The status is ahead of the last round.
-		if u.applyProgress(entry.ticket, progress, s.timers, now); progress == nil {
+		if u.applyProgress(ticket, progress, s.timers, now); progress == nil {
 			knowsAllAttempts = false
-			continue
-		}
-		mergeReceipts(status.Receipts, progress.Positions)
-		for domain, since := range progress.Down {
-			status.Down[domain] = api.Duration(wallTime.Sub(since))
-			if forwardedAt, hasForwarded := progress.Forwarded[domain]; hasForwarded {
-				status.Forwarded[domain] = api.Duration(wallTime.Sub(forwardedAt))
-			} else {
-				unforwarded = append(unforwarded, domain)
-			}
-		}
-		for _, domain := range progress.Lost {
-			if !slices.Contains(entry.resentDomains, domain) {
-				status.Losses = append(status.Losses, api.Loss{Domain: domain, ID: entry.ticket.String()})
-			}
+		} else {
+			mergeReceipts(status.Receipts, progress.Positions)
 		}
 	}
 	maps.DeleteFunc(status.Receipts, func(_ string, position api.Position) bool { return !knowsAllAttempts || position.Epoch == 0 })
-	for _, domain := range unforwarded {
-		delete(status.Forwarded, domain)
-	}
 	for target := range u.iterateDestinations {
 		if since := s.options.Queue.GetDestination(target.domain).DownSince; !since.IsZero() {
 			status.Down[target.domain] = api.Duration(wallTime.Sub(since))
@@ -104,9 +86,6 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 	}
 	if status.Held, status.Delivered = u.listHeldTags(), u.delivered; len(status.Held) > 0 {
 		status.OverdueBy = api.Duration(max(now.Sub(u.getIdleStart()), 0))
-	}
-	if len(u.delivered) > 0 {
-		status.ProgressAgo = api.Duration(max(now.Sub(u.progressAt), 0))
 	}
 	if len(u.skip) > 0 {
 		content, _ := release.OpenRelease(u.sealedRelease, u.releaseKey, u.encryptionKey) // It was opened before it was stored.

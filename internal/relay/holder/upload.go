@@ -65,8 +65,8 @@ type upload struct {
 	redirects []api.Redirect
 	// exceptions has the last failure of each held recipient that has one, by delivery tag.
 	exceptions map[release.Tag]api.UndeliveredRecipient
-	// attempts has one entry per ticket, for the positions at which the domains have confirmed it.
-	attempts []attempt
+	// attempts has the tickets, for the positions at which the domains have confirmed it.
+	attempts []queue.Ticket
 
 	// needsReport is set by a claim or an own delivery, until two record relays have a report.
 	needsReport bool
@@ -111,13 +111,6 @@ type recipient struct {
 func (r recipient) getDeliveryTag() release.Tag { return r.tag.WithCounter(r.counter) }
 
 func hashAddress(mailbox address.Address) uint32 { return crc32.ChecksumIEEE([]byte(mailbox)) }
-
-type attempt struct {
-	ticket queue.Ticket
-	// resentDomains lost the attempt before it counted as delivered, so the holder
-	// itself sends again and reports no loss.
-	resentDomains []string
-}
 
 // newGroup indexes stored, whose recipients are sorted by domain.
 func newGroup(blob store.BlobID, stored api.Group) group {
@@ -294,13 +287,7 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 			continue
 		}
 		target.ticket, hasChanged = queue.Ticket{}, true
-		switch {
-		case progress == nil || slices.Contains(progress.Skipped, target.domain):
-			continue
-		case slices.Contains(progress.Lost, target.domain):
-			if index := slices.IndexFunc(u.attempts, func(entry attempt) bool { return entry.ticket == ticket }); index >= 0 {
-				u.attempts[index].resentDomains = append(u.attempts[index].resentDomains, target.domain)
-			}
+		if progress == nil || slices.Contains(progress.Skipped, target.domain) {
 			continue
 		}
 		if exceptions == nil {

@@ -1,0 +1,286 @@
+package announce
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/release"
+)
+
+// The holders are responsible for an update until a relay has confirmed it. This file then
+// follows it with ledger.Decide, until the contact's devices have fetched it.
+
+// restartTimeout is how long a running device keeps a receipt while its relay is down, so that a
+// restart causes neither a query nor a lookup.
+const restartTimeout = 5 * time.Minute
+
+// holderReceipts has, by domain, the positions of the deliveries that one holder has made.
+type holderReceipts struct {
+	delivered release.TagSet
+	positions map[string]api.Position
+}
+
+// tracker is one call of Track.
+type tracker struct {
+	*Evidence
+	account *Account
+	input   ledger.Input
+	// closed includes what the siblings have closed, and downSince becomes Evidence.DownSince.
+	closed    release.TagSet
+	downSince map[string]time.Time
+}
+
+// Track sets the counters of book, and applies the decision table to each contact who has got the
+// version. input has the fields that all contacts share, and answers the replies to ListQuestions.
+func (e *Evidence) Track(a *Account, book *Book, input ledger.Input, answers map[cert.Fingerprint]ledger.Answers) {
+	shared := a.State.GetRelease()
+	e.LacksIDs = e.LacksIDs || shared.LacksIDs || !a.State.GetLastListChange().HasDeliveryIDs
+	book.setCounters(e)
+	isTracked := !e.HasOnlyStockRelays(a)
+	t := tracker{e, a, input, e.Closed.Union(shared.Closed), map[string]time.Time{}}
+	t.input.IsUpdate = true
+	deliveries := make(Deliveries, len(e.Deliveries))
+	var closed, absent []release.Tag
+	for _, contact := range book.eligible {
+		if contact.isTracked = false; !isTracked || len(contact.current) == 0 {
+			continue
+		}
+		if contact.decision, contact.isTracked = t.decide(contact, answers[contact.Fingerprint]); !contact.isTracked {
+			continue
+		}
+		decision := &contact.decision
+		if decision.NeedsLookup {
+			e.Lookups = append(e.Lookups, contact.Fingerprint)
+		}
+		for _, target := range contact.current {
+			if slices.Contains(decision.SendTo, target.Address) && e.isDelivered(target) {
+				absent = append(absent, target.getDeliveryTag())
+			}
+		}
+		if decision.IsOpen() {
+			deliveries.put(contact, decision.Delivery)
+		} else if !t.isClosed(contact) {
+			closed = append(closed, contact.current[0].getFirstTag())
+		}
+	}
+	if !isTracked {
+		return
+	}
+	e.Deliveries, e.DownSince, e.Closed = deliveries, t.downSince, e.Closed.Union(release.NewTagSet(closed))
+	if len(absent) > 0 {
+		e.Absent = e.Absent.Union(release.NewTagSet(absent))
+		book.setCounters(e)
+	}
+}
+
+// HasOnlyStockRelays reports whether no current relay can answer a query.
+func (e *Evidence) HasOnlyStockRelays(a *Account) bool {
+	return !slices.ContainsFunc(a.State.ListAddresses(), func(own address.Address) bool { return !e.Reports[own].IsUnsupported })
+}
+
+func (e *Evidence) isDelivered(target Target) bool {
+	return e.Delivered.Contains(target.getDeliveryTag())
+}
+
+func (e *Evidence) isSubmitted(tag release.Tag) bool {
+	return e.Delivered.Contains(tag) || e.Offered.Contains(tag)
+}
+
+// countRepeats returns the counter of the latest submission to target, or of the next if that was found absent.
+// All devices thus give a repeat the same tag, and the holders send it once.
+func (e *Evidence) countRepeats(target Target) uint32 {
+	counter := target.Counter % repeatStep
+	for tag := target.Tag.WithCounter(counter); e.isSubmitted(tag); counter += repeatStep {
+		next := target.Tag.WithCounter(counter + repeatStep)
+		if !e.Absent.Contains(tag) && !e.isSubmitted(next) {
+			break
+		}
+		tag = next
+	}
+	return counter
+}
+
+func (t *tracker) isClosed(contact *taggedContact) bool {
+	return len(t.closed) > 0 && contact.hasTarget(func(target Target) bool { return t.closed.Contains(target.getFirstTag()) })
+}
+
+// decide returns false for a contact who is not known to have got the version.
+func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger.Decision, bool) {
+	closed := ledger.Decision{Delivery: ledger.Delivery{State: ledger.StateClosed}}
+	if t.isClosed(contact) {
+		return closed, true
+	}
+	delivery, found := t.Deliveries.find(contact)
+	isConfirmed := t.applyConfirmations(contact, &delivery, found)
+	switch {
+	case !found && !isConfirmed && answers == nil:
+		return ledger.Decision{}, false
+	case !found && t.LacksIDs && delivery.Receipt.IsHandover() && t.account.HaveUploadsExpired(t.input.Now):
+		return closed, true
+	}
+	input := t.input
+	input.Answers, input.Addresses = answers, make([]ledger.ListedAddress, len(contact.current))
+	for index, target := range contact.current {
+		input.Addresses[index] = ledger.ListedAddress{Address: target.Address, IsFlagged: t.isReplaced(contact, target)}
+	}
+	if end, isRestarting := t.awaitRestart(contact, delivery); isRestarting {
+		return ledger.Decision{Delivery: delivery, ReviewAt: end}, true
+	}
+	decision := ledger.Decide(delivery, input)
+	// The state of a domain that is down is the answer.
+	decision.NeedsQuery = decision.NeedsQuery && slices.ContainsFunc(input.Addresses, func(listed ledger.ListedAddress) bool {
+		return input.Domains[listed.Address.Domain()].State != api.DomainDown
+	})
+	if decision.State == ledger.StateDelivered && !contact.hasTarget(Target.isRepeat) {
+		decision.Targets = nil // Only the backoff of further repeats needs them.
+	}
+	if decision.State == ledger.StateDelivered && decision.Receipt.IsHandover() {
+		decision.Query = ledger.Query{}
+	}
+	return decision, found || isConfirmed || decision.Receipt.Address != "" || !decision.IsOpen()
+}
+
+// isReplaced reports whether a server without queries answers for a flagged address.
+func (t *tracker) isReplaced(contact *taggedContact, target Target) bool {
+	return t.input.Domains[target.Address.Domain()].State == api.DomainForeign && contact.readNotations().IsFlagged(target.Address)
+}
+
+// applyConfirmations records the deliveries that delivery waits for, and reports whether there are any.
+// Unless found is set, it waits for any.
+func (t *tracker) applyConfirmations(contact *taggedContact, delivery *ledger.Delivery, found bool) (isConfirmed bool) {
+	awaited := delivery.Resend.To
+	// A repeat whose address fails must not keep the update from one that the contact has added since.
+	if slices.ContainsFunc(awaited, contact.isListed) {
+		for _, target := range contact.current {
+			if !t.isDelivered(target) && !slices.Contains(awaited, target.Address) {
+				awaited = append(slices.Clip(awaited), target.Address)
+			}
+		}
+		delivery.Resend.To = awaited
+	}
+	for _, target := range contact.all {
+		if (!found || slices.Contains(awaited, target.Address)) && t.isDelivered(target) {
+			delivery.RecordSubmission(target.Address, "", t.input.Now)
+			delivery.Query.At, isConfirmed = time.Time{}, true
+		}
+	}
+	// The state of a domain can follow its confirmation, and precedes the first query.
+	if delivery.Receipt.Address != "" || len(delivery.Resend.To) > 0 || delivery.Query.Count > 0 {
+		return isConfirmed
+	}
+	for _, target := range contact.all {
+		isAccepted := slices.ContainsFunc(delivery.Targets, func(sent ledger.Target) bool { return sent.Address == target.Address && sent.Refusal == "" })
+		if receipt, found := t.findReceipt(contact, target); isAccepted && found {
+			delivery.RecordReceipt(receipt, t.input.Now)
+			break
+		}
+	}
+	return isConfirmed
+}
+
+// findReceipt returns a handover for a delivery that no query can find.
+func (t *tracker) findReceipt(contact *taggedContact, target Target) (ledger.Receipt, bool) {
+	domain := t.input.Domains[target.Address.Domain()]
+	for _, holder := range t.receipts {
+		if position, found := holder.positions[target.Address.Domain()]; found && holder.delivered.Contains(target.getDeliveryTag()) {
+			return ledger.Receipt{Address: target.Address, Position: position}, true
+		}
+	}
+	isStock := domain.State == api.DomainForeign && len(domain.Lineage) == 0 && !t.isReplaced(contact, target)
+	return ledger.Receipt{Address: target.Address}, t.isDelivered(target) && (isStock || t.LacksIDs && !target.isRepeat())
+}
+
+// awaitRestart reports whether the relay of a listed receipt has been down for less than restartTimeout.
+// A forced pass does not wait, because the device may not run again soon.
+func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery) (end time.Time, isRestarting bool) {
+	if delivery.State != ledger.StateDelivered || t.input.IsForced || !contact.isListed(delivery.Receipt.Address) {
+		return time.Time{}, false
+	}
+	domain := delivery.Receipt.Address.Domain()
+	if t.input.Domains[domain].State != api.DomainDown {
+		return time.Time{}, false
+	}
+	since, found := t.DownSince[domain]
+	if !found {
+		since = t.input.Now
+	}
+	t.downSince[domain], end = since, since.Add(restartTimeout)
+	return end, !since.After(t.input.Now) && t.input.Now.Before(end)
+}
+
+// Question asks for one ID at one current address of a contact.
+type Question struct {
+	Contact cert.Fingerprint
+	ledger.ListedAddress
+	ID api.DeliveryID
+}
+
+// ListQuestions returns the queries that the decision table calls for. With checksUploads it adds those about
+// the contacts whom no holder has, because one that the device does not see may have reached them.
+func (e *Evidence) ListQuestions(assessment *Assessment, key account.DeliveryKey, domains ledger.Domains, checksUploads bool) (questions []Question) {
+	contacts := slices.DeleteFunc(slices.Clone(assessment.unresolved), func(contact *taggedContact) bool {
+		// Only the state of the domain is missing.
+		return contact.isListed(contact.decision.Receipt.Address) && domains[contact.decision.Receipt.Address.Domain()].State == api.DomainUnknown
+	})
+	for _, contact := range assessment.pending {
+		if checksUploads && !contact.isTracked && !contact.isHeld {
+			contacts = append(contacts, contact.taggedContact)
+		}
+	}
+	for _, contact := range contacts {
+		notations := contact.readNotations()
+		for _, listed := range contact.current {
+			// A drain or an upload of fetched IDs may have brought the ID of another address. Asking for it
+			// pairs the two, so an address that has got its own is asked only for that.
+			for index, source := range contact.all {
+				if source == listed || !e.isDelivered(listed) && (index == len(contact.current) || e.isSubmitted(source.getFirstTag())) {
+					id := key.DeriveUpdateID(contact.Fingerprint, notations.Salt, e.Version, source.Address, source.Counter%repeatStep)
+					questions = append(questions, Question{contact.Fingerprint, ledger.ListedAddress{Address: listed.Address, IsFlagged: notations.IsFlagged(listed.Address)}, id})
+				}
+			}
+		}
+	}
+	return questions
+}
+
+// addDecision collects what the decision about a tracked contact needs of the device.
+func (s *Assessment) addDecision(contact *taggedContact, domains map[string]bool) {
+	decision := contact.decision
+	if !decision.IsOpen() {
+		return
+	}
+	s.ReviewAt = clock.Earliest(s.ReviewAt, decision.ReviewAt)
+	for _, location := range decision.ListLocations() {
+		domains[location.Domain()] = true
+	}
+	if decision.State != ledger.StateDelivered || decision.NeedsQuery {
+		for _, target := range contact.current {
+			domains[target.Address.Domain()] = true
+		}
+	}
+	if decision.NeedsQuery {
+		s.unresolved = append(s.unresolved, contact)
+	}
+}
+
+// describeDecision sets the state of a tracked contact who needs no upload. They count as
+// reached until an answer or the state of a domain says otherwise.
+func (v *ContactView) describeDecision(decision ledger.Decision) {
+	switch v.Reason = decision.Reason; {
+	case decision.State == ledger.StateRefused:
+		v.State = ContactRefused
+	case !decision.AbsentSince.IsZero():
+		v.State, v.Reason = ContactFailing, cmp.Or(v.Reason, "their relay does not have it, and it will be sent again")
+	case decision.IsUnreached || v.Reason != "":
+		v.State = ContactFailing
+	default:
+		v.State = ContactReached
+	}
+}

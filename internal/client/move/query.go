@@ -1,0 +1,93 @@
+package move
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/query"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/cert"
+)
+
+// domainsStateName has Assessment.Domains, so that a poll need not read the evidence.
+const domainsStateName = "release_domains"
+
+// ListDomains returns the domains whose state decides about an open update, in ascending order. The
+// caller keeps their stored states up to date, and calls ReconcileAnnouncements after a change.
+func ListDomains(tx *store.Tx) ([]string, error) {
+	return profile.LoadJSONState[[]string](tx, domainsStateName)
+}
+
+// loadRelayStates sets p.input from the profile.
+func (p *pass) loadRelayStates(tx *store.Tx) (err error) {
+	p.input = ledger.Input{Jitter: p.GetJitter(), IsForced: p.IsForced, Domains: ledger.Domains{}}
+	if p.input.Facts, err = tx.LoadFacts(); err != nil {
+		return err
+	}
+	if p.watchedDomains, err = ListDomains(tx); err != nil {
+		return err
+	}
+	return tx.LoadDomains(p.input.Domains, p.watchedDomains...)
+}
+
+// queryDeliveries makes the queries that are due. It first reads the states of the domains, unless all
+// are polled and nothing depends on them, because an outdated lineage would cause a query for each
+// delivery. With checksUploads it also asks about the contacts that are about to be uploaded.
+func (p *pass) queryDeliveries(ctx context.Context, checksUploads, needsDomains bool) error {
+	if p.evidence.HasOnlyStockRelays(p.account) {
+		return nil
+	}
+	isNew := func(domain string) bool {
+		_, isWatched := slices.BinarySearch(p.watchedDomains, domain)
+		return !isWatched
+	}
+	if domains := p.assessment.Domains; len(domains) > 0 && (needsDomains || p.assessment.NeedsQueries() || slices.ContainsFunc(domains, isNew)) {
+		if err := p.askQuestions(ctx, nil); err != nil {
+			return err
+		}
+	}
+	// An answer can come with a lineage that calls for further queries.
+	for range 2 {
+		questions := p.evidence.ListQuestions(p.assessment, account.NewDeliveryKey(p.Identity), p.input.Domains, checksUploads)
+		if checksUploads = false; len(questions) == 0 {
+			break
+		}
+		if err := p.askQuestions(ctx, questions); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// askQuestions also reads the states of the domains, and applies both.
+func (p *pass) askQuestions(ctx context.Context, questions []announce.Question) error {
+	request := query.Request{Domains: p.assessment.Domains}
+	for _, question := range questions {
+		request.Questions = append(request.Questions, query.Question{ListedAddress: question.ListedAddress, ID: question.ID})
+	}
+	result, err := query.Ask(ctx, p.Profile, request)
+	if err != nil {
+		return err
+	}
+	maps.Copy(p.input.Domains, result.Domains)
+	answers := map[cert.Fingerprint]ledger.Answers{}
+	for index, question := range questions {
+		if answers[question.Contact] == nil {
+			answers[question.Contact] = ledger.Answers{}
+		}
+		// The updates do not pass through a stock relay, so its silence says nothing about them.
+		known := slices.DeleteFunc(result.Answers[index], func(answer ledger.Answer) bool { return answer.IsStock })
+		answers[question.Contact][question.Address] = append(answers[question.Contact][question.Address], known...)
+	}
+	p.assessAnswers(answers)
+	if len(questions) > 0 && p.input.IsForced {
+		p.input.IsForced = false
+		p.assess()
+	}
+	return nil
+}
