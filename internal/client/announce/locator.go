@@ -36,12 +36,14 @@ func PlanLocatorWrites(a *Account, timers Timers, force bool, now time.Time) (ho
 	digest := formatLocatorDigest(a.State.Version())
 	for _, host := range a.State.ListLocatorHosts() {
 		known := a.Progress.Locators[host]
-		if known.isDead() && !slices.Contains(a.State.ListRecordRelays(), host) {
+		// Contacts may know only a replaced record relay, and the failure may have been that of the way to it.
+		isReplaced := known.isDead() && !slices.Contains(a.State.ListRecordRelays(), host)
+		if isReplaced && known.IsUnsupported {
 			continue
 		}
 		due := known.computeWriteTime(digest, timers.withDefaults(), now)
 		switch {
-		case now.Before(known.At) || (force && !due.IsZero()):
+		case now.Before(known.At), !due.IsZero() && (force && !isReplaced || known.FailedDigest != digest):
 			due = now
 		case due.IsZero():
 			due = known.At.Add(recordRelayCheck)
@@ -60,7 +62,11 @@ func PlanLocatorWrites(a *Account, timers Timers, force bool, now time.Time) (ho
 func ApplyLocatorWrite(a *Account, host string, version uint32, err error, now time.Time) {
 	known := Copy{At: now, Digest: formatLocatorDigest(version)}
 	if err != nil {
-		known = Copy{At: now, Failure: a.Progress.Locators[host].Failure.extend(err, now), IsUnsupported: api.HasCode(err, api.CodeForbidden)}
+		previous := a.Progress.Locators[host]
+		if previous.FailedDigest != known.Digest {
+			previous.Failure.Count = 0 // Each version has its own backoff.
+		}
+		known = Copy{At: now, Failure: previous.Failure.extend(err, now), FailedDigest: known.Digest, IsUnsupported: api.HasCode(err, api.CodeForbidden)}
 		known.IsLimited = api.HasCode(err, api.CodeRateLimited)
 	}
 	if a.Progress.Locators == nil {

@@ -8,7 +8,6 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
-	"example.org/vostok/internal/knownissue"
 )
 
 func TestOutageMeasuredAcrossClockStepReplacesNoRecordRelay(t *testing.T) {
@@ -34,7 +33,7 @@ func TestOutageMeasuredAcrossClockStepReplacesNoRecordRelay(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRecordRelaysOfAnIsolatedRelayGetNoLaterLocator(t *testing.T) {
+func TestRecordRelaysOfAnIsolatedRelayGetLaterLocators(t *testing.T) {
 	start, original := time.Unix(1_800_000_000, 0), []string{"a.test", "b.test", "c.test"}
 	state, err := account.New([]api.Credentials{{Address: "user@own.test", Password: "password"}}, original, start)
 	if err != nil {
@@ -50,10 +49,12 @@ func TestKnownIssueRecordRelaysOfAnIsolatedRelayGetNoLaterLocator(t *testing.T) 
 		t.Fatal(err)
 	}
 	hosts, _ := PlanLocatorWrites(a, Timers{}, true, now)
-	knownissue.ExpectFailure(t, slices.Contains(hosts, original[0]), "the locator goes to %q, but contacts know only %q", hosts, original)
+	if !slices.Contains(hosts, original[0]) {
+		t.Errorf("the locator goes to %q, but contacts know only %q", hosts, original)
+	}
 }
 
-func TestKnownIssueNewListWaitsForTheBackoffOfTheFormerOne(t *testing.T) {
+func TestNewListHasItsOwnBackoff(t *testing.T) {
 	start := time.Unix(1_800_000_000, 0)
 	state, err := account.New([]api.Credentials{{Address: "user@own.test", Password: "password"}}, []string{"a.test"}, start)
 	if err != nil {
@@ -68,5 +69,11 @@ func TestKnownIssueNewListWaitsForTheBackoffOfTheFormerOne(t *testing.T) {
 		t.Fatal(err)
 	}
 	hosts, next := PlanLocatorWrites(a, Timers{}, false, now.Add(30*time.Minute))
-	knownissue.ExpectFailure(t, slices.Contains(hosts, "a.test"), "the new list is due after %v, expected within 30m", next.Sub(now))
+	if !slices.Contains(hosts, "a.test") {
+		t.Errorf("the new list is due after %v, expected within 30m", next.Sub(now))
+	}
+	ApplyLocatorWrite(a, "a.test", state.Version(), errors.New("connection refused"), now)
+	if hosts, next = PlanLocatorWrites(a, Timers{}, false, now); len(hosts) > 0 || next.Sub(now) > maxRetryDelay {
+		t.Errorf("after its first failure it goes to %q and is due after %v, expected a backoff of at most %v", hosts, next.Sub(now), maxRetryDelay)
+	}
 }

@@ -21,6 +21,8 @@ type Copy struct {
 	// At is the time of the last request, and Failure is set if it failed.
 	At      time.Time `json:"at"`
 	Failure Failure   `json:"failure,omitzero"`
+	// FailedDigest is that of the locator whose write has failed.
+	FailedDigest string `json:"failed_digest,omitempty"`
 	// IsUnsupported means that the relay refuses records, or does not have the API.
 	IsUnsupported bool `json:"is_unsupported,omitempty"`
 	// IsLimited means that the last write exceeded a rate limit.
