@@ -117,6 +117,8 @@ type pendingContact struct {
 type holdings struct {
 	uploads              []*api.UploadStatus
 	held, skip, replaced release.TagSet
+	// inherited has what earlier versions of the burst hold, until a holder has this one.
+	inherited release.TagSet
 	// inFlight has the held tags that a destination may have stored, or may still get.
 	inFlight release.TagSet
 	// isReleaseNear is Evidence.MayBeReleased.
@@ -218,6 +220,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 		}
 	}
 	all.inFlight, all.isReleaseNear = e.listInFlightTags(all.held, timers, now), e.MayBeReleased(timers, now)
+	e.inheritReplacements(a, book, &all, answers, timers)
 	all.skip = all.skip.Subtract(book.unblocked).Subtract(e.listRevivedTags(book, all.skip))
 	all.skip = all.skip.Subtract(e.Excluded) // book.blocked has those that are still excluded.
 	all.skip = all.skip.Subtract(e.listTagsWithoutSuccessor(book, all))

@@ -109,6 +109,31 @@ func (e *Evidence) listInFlightTags(held release.TagSet, timers Timers, now time
 	return inFlight
 }
 
+// inheritReplacements adds to all what a sibling knew at an earlier version of the burst: that contacts have
+// left addresses which this device takes for current. Their successors are inherited too, so both would get the update.
+func (e *Evidence) inheritReplacements(a *Account, book *Book, all *holdings, answers []Answer, timers Timers) {
+	var replaced release.TagSet
+	for _, answer := range answers {
+		for _, status := range answer.Uploads {
+			if !e.IsConfirmed && e.isEarlierInBurst(status, timers) && !a.State.IsHiddenFrom(answer.Mailbox.Address) {
+				replaced, all.inherited = replaced.Union(status.Replaced), all.inherited.Union(status.Held)
+			}
+		}
+	}
+	var tags []release.Tag
+	for index := 0; index < len(book.eligible) && len(replaced) > 0; index++ {
+		contact := book.eligible[index]
+		hasReturned := slices.ContainsFunc(contact.former, func(former Target) bool { return all.inherited.Contains(former.Tag) })
+		for _, target := range contact.current {
+			if !hasReturned && replaced.Contains(target.Tag) {
+				tags = append(tags, target.Tag)
+			}
+		}
+	}
+	replaced = release.NewTagSet(tags)
+	all.skip, all.replaced = all.skip.Union(replaced), all.replaced.Union(replaced)
+}
+
 // listTagsWithoutSuccessor returns the current addresses that a sibling has replaced with ones
 // that this device does not know, if too few unknown tags are held or delivered to cover them.
 func (e *Evidence) listTagsWithoutSuccessor(book *Book, all holdings) release.TagSet {
@@ -122,7 +147,7 @@ func (e *Evidence) listTagsWithoutSuccessor(book *Book, all holdings) release.Ta
 			contactCount++
 		}
 	}
-	if contactCount == 0 || len(all.held.Union(e.Delivered).Subtract(book.known)) >= contactCount {
+	if contactCount == 0 || len(all.held.Union(all.inherited).Union(e.Delivered).Subtract(book.known)) >= contactCount {
 		return nil
 	}
 	return release.NewTagSet(tags)

@@ -90,3 +90,27 @@ func TestHeldAddressIsNotReplacedWhileAnyHolderCanSendToIt(t *testing.T) {
 		}
 	}
 }
+
+// A sibling has uploaded the burst's previous version for the contact's second address, and has replaced the first.
+func TestLaterVersionOfABurstInheritsReplacedAddresses(t *testing.T) {
+	a, tagger := newMovedAccount(t, 0, time.Minute), release.NewTagger([32]byte{})
+	first, second := tagger.ComputeTag("contact", "first@a.test"), tagger.ComputeTag("contact", "second@b.test")
+	for name, test := range map[string]struct {
+		former   []address.Address
+		expected release.Tag
+	}{
+		"device has missed the move": {nil, second},
+		"contact has returned since": {[]address.Address{"second@b.test"}, first},
+	} {
+		contact := Contact{Contact: keyupdate.Contact{Fingerprint: "contact", Addresses: []address.Address{"first@a.test"}, LastSeen: firstMoveAt}, FormerAddresses: test.former}
+		evidence := Evidence{Version: a.State.RequiredVersion(), HoldEnd: firstMoveAt.Add(DefaultHold)}
+		answers := []Answer{{Mailbox: a.ListMailboxes()[0], Uploads: []api.UploadStatus{{
+			Version: evidence.Version - 61, RecipientCount: 1, Held: release.TagSet{second}, Skip: release.TagSet{first}, Replaced: release.TagSet{first},
+		}}}}
+		now := firstMoveAt.Add(time.Minute)
+		assessment := evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), answers, Timers{}, now)
+		if missing := evidence.PlanUploads(a, assessment, answers, DefaultHold, Timers{}, now).Steps[0].Missing; !slices.Equal(missing, release.TagSet{test.expected}) {
+			t.Errorf("%s: the upload has %v, expected %v", name, missing, test.expected)
+		}
+	}
+}

@@ -250,8 +250,7 @@ func (e *Evidence) collectPending(a *Account, assessment *Assessment, answers []
 	var sources []Source
 	for _, answer := range answers {
 		for _, status := range answer.Uploads {
-			isInBurst := status.Version < e.Version && len(status.Delivered) == 0 && float64(e.Version-status.Version) < timers.burstWindow().Seconds()+maxRetryDelay.Seconds()
-			if status.Version != e.Version && !isInBurst || a.State.IsHiddenFrom(answer.Mailbox.Address) {
+			if status.Version != e.Version && !e.isEarlierInBurst(status, timers) || a.State.IsHiddenFrom(answer.Mailbox.Address) {
 				continue
 			}
 			if unknown := status.Held.Subtract(assessment.book.known).Subtract(e.Delivered).Subtract(assessment.skip); len(unknown) > 0 {
@@ -260,6 +259,11 @@ func (e *Evidence) collectPending(a *Account, assessment *Assessment, answers []
 		}
 	}
 	return release.NewTagSet(tags), sources
+}
+
+// isEarlierInBurst reports whether the version replaces status, and so inherits its recipients.
+func (e *Evidence) isEarlierInBurst(status api.UploadStatus, timers Timers) bool {
+	return status.Version < e.Version && len(status.Delivered) == 0 && float64(e.Version-status.Version) < (timers.burstWindow()+maxRetryDelay).Seconds()
 }
 
 // lacksUpload reports whether a device that crashed between its uploads is still needed: for
