@@ -39,8 +39,19 @@ func (k DeliveryKey) DeriveUpdateID(recipient cert.Fingerprint, salt cert.Salt, 
 
 func (k DeliveryKey) deriveID(kind byte, recipient cert.Fingerprint, salt cert.Salt, subject []byte) api.DeliveryID {
 	mac := hmac.New(sha256.New, k[:])
-	mac.Write(binary.BigEndian.AppendUint64(append([]byte{kind, byte(len(recipient))}, recipient...), uint64(salt)))
+	mac.Write(append([]byte{kind, byte(len(recipient))}, recipient...))
 	mac.Write(subject)
+	return ApplySalt(api.DeliveryID(mac.Sum(nil)), salt)
+}
+
+// ApplySalt converts an ID of the salt 0 to salt. Its recipient can thus carry it to a hidden address, and
+// nobody who lacks the certificate with salt can relate the two.
+func ApplySalt(id api.DeliveryID, salt cert.Salt) api.DeliveryID {
+	if salt == 0 {
+		return id
+	}
+	mac := hmac.New(sha256.New, binary.BigEndian.AppendUint64(nil, uint64(salt)))
+	mac.Write(id[:])
 	return api.DeliveryID(mac.Sum(nil))
 }
 
@@ -66,16 +77,27 @@ func (s *State) GetSalt() (salt cert.Salt) {
 }
 
 // PredatesSalt reports whether the own address mailbox may have received IDs of an earlier salt.
-// Those must reach no later address, neither by an upload nor by a drain: whoever the list is hidden
+// Those must reach no later address as they are, neither by an upload nor by a drain: whoever the list is hidden
 // from could query for them.
 func (s *State) PredatesSalt(mailbox address.Address) bool {
-	addedIndex := slices.IndexFunc(s.Changes, func(change Change) bool {
-		return slices.ContainsFunc(change.Added, func(login api.Credentials) bool { return login.Address == mailbox })
-	})
+	addedIndex := s.FindAddition(mailbox)
 	for index, change := range slices.Backward(s.Changes) {
 		if change.Salt != 0 {
 			return addedIndex < index || addedIndex > index && s.Changes[addedIndex].Sequence <= index
 		}
 	}
 	return false
+}
+
+// PredatesAllSalts reports whether the own address mailbox is from before the first change that hides the
+// list. [ApplySalt] converts its IDs.
+func (s *State) PredatesAllSalts(mailbox address.Address) bool {
+	return s.FindAddition(mailbox) < slices.IndexFunc(s.Changes, func(change Change) bool { return change.Salt != 0 })
+}
+
+// FindAddition returns the index of the first change that has added the own address mailbox.
+func (s *State) FindAddition(mailbox address.Address) int {
+	return slices.IndexFunc(s.Changes, func(change Change) bool {
+		return slices.ContainsFunc(change.Added, func(login api.Credentials) bool { return login.Address == mailbox })
+	})
 }

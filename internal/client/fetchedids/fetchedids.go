@@ -16,6 +16,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
@@ -157,7 +158,16 @@ func upload(ctx context.Context, c *profile.Profile, current snapshot, target st
 			if err != nil {
 				return nil, err
 			}
-			missing = append(missing, slices.DeleteFunc(batches, func(each batch) bool { return each.Revision <= before.Uploads[source] })...)
+			batches = slices.DeleteFunc(batches, func(each batch) bool { return each.Revision <= before.Uploads[source] })
+			if missing = append(missing, batches...); !current.account.PredatesAllSalts(source) {
+				continue
+			}
+			salt := current.account.GetSalt()
+			for _, each := range batches {
+				for index, id := range each.IDs {
+					each.IDs[index] = account.ApplySalt(id, salt)
+				}
+			}
 		}
 		return missing, nil
 	})

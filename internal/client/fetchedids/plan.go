@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -66,11 +65,17 @@ func (s snapshot) isClosing(owner address.Address) bool {
 	return slices.Contains(s.closingDomains, owner.Domain())
 }
 
+// isUnusable reports whether source may have IDs of an earlier salt that cannot be converted. Whoever the
+// list is hidden from could query for them.
+func (s snapshot) isUnusable(source address.Address) bool {
+	return s.account.PredatesSalt(source) && !s.account.PredatesAllSalts(source)
+}
+
 // planDownloads returns the mailboxes to download from now, and when to plan again.
 func (s snapshot) planDownloads() (due []store.Mailbox, next time.Time) {
 	for _, mailbox := range s.mailboxes {
 		stored := s.state[mailbox.Address]
-		if stored == nil || s.account.PredatesSalt(mailbox.Address) || !s.isWorking[mailbox.Address] {
+		if stored == nil || s.isUnusable(mailbox.Address) || !s.isWorking[mailbox.Address] {
 			continue
 		}
 		// The UID also lags while a sibling has yet to acknowledge.
@@ -96,8 +101,7 @@ func (s snapshot) planDownloads() (due []store.Mailbox, next time.Time) {
 // planUpload returns the revision of each copy that target is to get now.
 //
 // The IDs of a listed address go only to a newer one, and only once unless its relay is closing: they
-// would let the holder of an update pair a user's addresses. Those that may be from before the last
-// salt go nowhere, or whoever the list is hidden from could query for them.
+// would let the holder of an update pair a user's addresses.
 func (s snapshot) planUpload(target store.Mailbox) map[address.Address]int {
 	keepsIndex := s.state[target.Address] != nil || slices.Contains(s.account.ListFlaggedAddresses(), target.Address)
 	if target.Draining || !keepsIndex || !s.isWorking[target.Address] {
@@ -105,10 +109,10 @@ func (s snapshot) planUpload(target store.Mailbox) map[address.Address]int {
 	}
 	revisions, listed, uploads := map[address.Address]int{}, s.account.ListAddresses(), s.getState(target.Address).Uploads
 	for source, stored := range s.state {
-		if source == target.Address || stored.Revision <= uploads[source] || s.account.PredatesSalt(source) {
+		if source == target.Address || stored.Revision <= uploads[source] || s.isUnusable(source) {
 			continue
 		}
-		isFirstUpload := uploads[source] == 0 && s.findAddition(source) < s.findAddition(target.Address)
+		isFirstUpload := uploads[source] == 0 && s.account.FindAddition(source) < s.account.FindAddition(target.Address)
 		if !slices.Contains(listed, source) || s.isClosing(source) || isFirstUpload {
 			revisions[source] = stored.Revision
 		}
@@ -116,19 +120,12 @@ func (s snapshot) planUpload(target store.Mailbox) map[address.Address]int {
 	return revisions
 }
 
-// findAddition returns the index of the change that has added owner.
-func (s snapshot) findAddition(owner address.Address) int {
-	return slices.IndexFunc(s.account.Changes, func(change account.Change) bool {
-		return slices.ContainsFunc(change.Added, func(login api.Credentials) bool { return login.Address == owner })
-	})
-}
-
 // listObsoleteSources returns the mailboxes that the device no longer fetches, and whose IDs have
 // expired or may not be uploaded.
 func (s snapshot) listObsoleteSources() (obsolete []address.Address) {
 	for source, stored := range s.state {
 		isFetched := slices.ContainsFunc(s.mailboxes, func(mailbox store.Mailbox) bool { return mailbox.Address == source })
-		if !isFetched && (stored.Revision == 0 || s.now.Sub(stored.DownloadedAt) >= maxIDAge || s.account.PredatesSalt(source)) {
+		if !isFetched && (stored.Revision == 0 || s.now.Sub(stored.DownloadedAt) >= maxIDAge || s.isUnusable(source)) {
 			obsolete = append(obsolete, source)
 		}
 	}

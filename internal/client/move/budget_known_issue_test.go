@@ -48,13 +48,11 @@ func TestKnownIssueUploadAfterTheDeferralCostsASecondSet(t *testing.T) {
 	knownissue.ExpectFailure(t, len(summary.SecondSets) == 0, "the second sets are %v, expected none", summary.SecondSets)
 }
 
-// Carol has fetched the update from her former relay, whose claim shows only that it forwarded none.
-func TestKnownIssueClosedRelayWithoutForwardingRepeatsAFetchedUpdate(t *testing.T) {
-	const steps = "0s notice far in=1h suggest=spare\n1m move alice new\n5m move carol spare no_forward\n30m sync carol\n1h close far"
-	runScriptWithoutVerdict(t, onlineMover+steps, func(w *simtest.World) {
-		time.Sleep(45 * time.Minute)
-		requireContactDomain(t, w, "carol", "new")
-		time.Sleep(2 * time.Hour)
+// Only a copy of the fetched index from before the move reaches the new address. A later one would
+// let the former relay close deliveries.
+func TestKnownIssueUpdateThatIsFetchedAfterAHiddenMoveIsRepeated(t *testing.T) {
+	runScriptWithoutVerdict(t, onlineMover+"1m move alice new\n5m move carol spare no_forward\n15m sync carol", func(w *simtest.World) {
+		time.Sleep(time.Hour)
 		counts := getStatus(t, w, "alice").Contacts
 		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
 	})

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/simtest"
 )
 
@@ -75,13 +74,14 @@ func TestRestoreOfABackupWithOnlySomeDeliveriesRepeatsNoneOfThem(t *testing.T) {
 	})
 }
 
-// No relay of alice has seen carol's running after the expiry, so it may have died with the update.
-func TestKnownIssueDeathAfterTheExpiryRepeatsAnUpdate(t *testing.T) {
+func TestDeathAfterTheExpiryRepeatsNoFetchedUpdate(t *testing.T) {
 	runScriptWithoutVerdict(t, offlineMover+"1m move alice new\n1h sync carol\n3h jump 100d\n+1m move carol spare now\n+20m destroy far", func(w *simtest.World) {
 		time.Sleep(4 * time.Hour)
 		runSteps(t, w, "online alice for=40m")
 		time.Sleep(time.Hour)
 		counts := getStatus(t, w, "alice").Contacts
-		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
+		if counts.Redirected != 0 {
+			t.Errorf("the contacts are %+v, expected no redirected one", counts)
+		}
 	})
 }

@@ -152,3 +152,23 @@ func TestRestoreOfAnEarlierRelayRepeatsNoForwardedUpdate(t *testing.T) {
 		}
 	})
 }
+
+// A change that hides the list replaces the IDs, and its drain forwards none.
+func TestHiddenMoveRepeatsOnlyAnUpdateThatWasNotFetchedBefore(t *testing.T) {
+	for steps, expected := range map[string]int{
+		"15m sync carol\n20m move carol spare no_forward now":                               0,
+		"15m sync carol\n20m move carol spare retire_locator now":                           0,
+		"15m sync carol\n20m move carol spare no_forward\n25m move carol second no_forward": 0,
+		"5m move carol spare no_forward":                                                    1,
+	} {
+		t.Run(steps, func(t *testing.T) {
+			schedule := onlineMover + "0s notice far in=1h suggest=spare\n1m move alice new\n" + steps + "\n1h close far"
+			simtest.RunText(t, schedule, simtest.Options{Script: func(w *simtest.World) {
+				time.Sleep(165 * time.Minute)
+				if counts := getStatus(t, w, "alice").Contacts; counts.Redirected != expected || counts.Pending != 0 {
+					t.Errorf("the contacts are %+v, expected %d redirected ones and no pending one", counts, expected)
+				}
+			}})
+		})
+	}
+}

@@ -24,7 +24,8 @@ const (
 	noGossipFlag = 1 << 7
 )
 
-// Salt is an input of the IDs of all deliveries to the certificate's owner.
+// Salt is an input of the IDs of all deliveries to the certificate's owner. Whoever the relay list is
+// hidden from must not learn it.
 type Salt uint64
 
 // Notations is what a certificate signs beside its relay list. The zero value signs nothing.
