@@ -14,6 +14,8 @@ import (
 type DueVersion struct {
 	Version uint32
 	DueAt   time.Time
+	// State has the changes of that version.
+	State *account.State
 }
 
 // computeDueTime returns when the last burst of state is due: one hold after its first
@@ -37,13 +39,13 @@ func computeDueTime(state *account.State, timers Timers) (dueAt time.Time) {
 // a relay may still have an upload.
 func (a *Account) ListRecentVersions(timers Timers) []DueVersion {
 	timers, changes := timers.withDefaults(), a.State.Changes
-	versions := []DueVersion{{a.State.RequiredVersion(), computeDueTime(a.State, timers)}}
+	versions := []DueVersion{{a.State.RequiredVersion(), computeDueTime(a.State, timers), a.State}}
 	for index := len(changes) - 1; index > 0 && len(changes)-index <= release.MaxEarlierVersions+1; index-- {
 		// A concurrent change has a version on its own device, and another after the merge.
 		knownCount := min(max(changes[index].Sequence, 1), index)
 		for _, known := range [][]account.Change{changes[:index+1], append(changes[:knownCount:knownCount], changes[index])} {
 			state := &account.State{Changes: known}
-			earlier := DueVersion{state.RequiredVersion(), computeDueTime(state, timers)}
+			earlier := DueVersion{state.RequiredVersion(), computeDueTime(state, timers), state}
 			if earlier.Version != 0 && earlier.Version < versions[0].Version && versions[0].DueAt.Sub(earlier.DueAt) < giveUpAfter {
 				versions = append(versions, earlier)
 			}

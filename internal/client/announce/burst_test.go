@@ -25,7 +25,7 @@ func TestRecentVersionsIncludeThoseOfConcurrentChanges(t *testing.T) {
 		t.Fatal(err)
 	}
 	dueAt := firstMoveAt.Add(DefaultHold)
-	expected := []DueVersion{{sibling.State.RequiredVersion(), dueAt.Add(time.Minute)}, {merged.State.RequiredVersion(), dueAt}}
+	expected := []DueVersion{{Version: sibling.State.RequiredVersion(), DueAt: dueAt.Add(time.Minute)}, {Version: merged.State.RequiredVersion(), DueAt: dueAt}}
 	merged.State.Merge(sibling.State)
 	isEqual := func(first, second DueVersion) bool {
 		return first.Version == second.Version && first.DueAt.Equal(second.DueAt)

@@ -296,5 +296,10 @@ func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, 
 	}
 }
 
+// RequestCheck advances the next requests to the end of the minimum hold. Call it after Finish.
+func (e *Evidence) RequestCheck(timers Timers, now time.Time) {
+	e.NextCheck = clock.Earliest(e.NextCheck, now.Add(timers.withDefaults().minHold()))
+}
+
 // maxCheckInterval bounds the time between two checks while a contact is pending.
 const maxCheckInterval = 15 * time.Minute

@@ -80,6 +80,14 @@ type Step struct {
 	IsOptional bool
 }
 
+// newStep returns a step with the record relays.
+func (a *Account) newStep() Step {
+	if a.State.HasLease() {
+		return Step{RecordRelays: a.State.ListRecordRelays()}
+	}
+	return Step{AdvisoryRelays: a.State.ListRecordRelays()}
+}
+
 // Recipient is a contact with the addresses to upload.
 type Recipient struct {
 	keyupdate.Contact
@@ -120,13 +128,8 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 	timers = timers.withDefaults()
 	pending, sources := e.collectPending(a, assessment, answers, timers)
 	holders := e.selectHolders(a, answers, timers, now)
-	template := Step{Skip: assessment.skip[:min(len(assessment.skip), release.MaxTags)]}
-	if a.State.HasLease() {
-		template.RecordRelays = a.State.ListRecordRelays()
-	} else {
-		template.AdvisoryRelays = a.State.ListRecordRelays()
-	}
-	if e.IsMisdated {
+	template := a.newStep()
+	if template.Skip = assessment.skip[:min(len(assessment.skip), release.MaxTags)]; e.IsMisdated {
 		template.DueAt = e.HoldEnd
 	}
 	template.Replaced = a.listSparedTags(assessment.replaced, answers, timers)

@@ -242,10 +242,16 @@ func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) 
 		failure, err = p.sendFromDevice(ctx)
 		p.assess()
 	}
+	var needsCheck bool
+	if err == nil {
+		needsCheck, err = p.uploadEarlierRedirects(ctx)
+	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return time.Time{}, err
 	}
-	p.evidence.Finish(p.assessment, cmp.Or(failure, queryErr), p.GetTimers(), p.getTime())
+	if p.evidence.Finish(p.assessment, cmp.Or(failure, queryErr), p.GetTimers(), p.getTime()); needsCheck {
+		p.evidence.RequestCheck(p.GetTimers(), p.getTime())
+	}
 	p.assess()
 	if err = p.save(ctx); err == nil && slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return answer.Err == nil }) {
 		// This follows the uploads, so that a contact's relay cannot delay them.

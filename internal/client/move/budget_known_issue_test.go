@@ -29,14 +29,6 @@ func TestKnownIssueTwoAddressesDrainIntoOneMailbox(t *testing.T) {
 	knownissue.ExpectFailure(t, copyCount == 0, "%d further copies", copyCount)
 }
 
-// The contact's former relay becomes silent at the release. The second
-// change comes before it counts as dead, so the contact's new address waits for another hold.
-func TestKnownIssueFurtherChangeDelaysARedirect(t *testing.T) {
-	result := runWithoutVerdict(t, network+"user alice old\nuser dave new\nknows alice dave\n"+
-		"0s move dave spare now\n1m move alice second\n12m58s partition new for=29m\n21m add alice other")
-	knownissue.ExpectFailure(t, len(result.Violations) == 0, "%q", result.Violations)
-}
-
 func TestKnownIssueOnlyHolderStopsWhileAllDevicesAreOff(t *testing.T) {
 	exemptions := runWithoutVerdict(t, offlineMover+"0s move alice new\n5m kill new for=2h").Summary.Exemptions
 	knownissue.ExpectFailure(t, len(exemptions) == 0, "the updates are late: %v", exemptions)

@@ -93,3 +93,16 @@ func TestHolderThatMissesANewAddressKeepsTheFormerOne(t *testing.T) {
 		t.Run(name, func(t *testing.T) { runStrictly(t, missedByHolder+fault, simtest.Options{}) })
 	}
 }
+
+// The contact's former relay becomes silent at the release, and a further change comes before it counts as dead.
+func TestFurtherChangeDelaysNoRedirect(t *testing.T) {
+	const start = "user dave new\nknows alice dave\n0s move dave spare now\n1m move alice.0 second\n12m58s partition new for=29m\n"
+	for name, schedule := range map[string]string{
+		"one device":          network + "user alice old\n" + start + "21m add alice other",
+		"change of a sibling": network + "user alice old devices=2\n" + start + "21m add alice.1 other",
+		"holder is left":      network + "user alice old\n" + start + "21m move alice other",
+		"no record relays":    "settings no_record_relays\n" + network + "user alice old\n" + start + "21m add alice other",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, schedule, simtest.Options{}) })
+	}
+}

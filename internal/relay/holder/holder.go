@@ -241,6 +241,7 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 		return api.Errorf(api.CodeConflict, "version %d has the counts %+v, expected %+v", u.version, stored, *request.IfStored)
 	}
 	u.rebaseHold(now)
+	wasFinished := !u.hasRecipients()
 	u.applyEvidence(evidence{sealedRelease: request.Release, skip: content.Skip}, now)
 	hadRecipients, previouslyHeld := u.hasRecipients(), u.listHeldTags()
 	addedCount, err := addGroups(tx, u, groups)
@@ -254,7 +255,7 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 			target.retryAt = retryAt
 		}
 	}
-	if holdEnd := now.Add(time.Duration(request.Hold)); isNew || holdEnd.Before(u.holdEnd) || addedCount > 0 && !hadRecipients {
+	if holdEnd := now.Add(time.Duration(request.Hold)); isNew || holdEnd.Before(u.holdEnd) || addedCount > 0 && wasFinished {
 		u.uploadedAt, u.holdEnd = now, holdEnd
 	}
 	// Only one of a device's two holders is the standby, and that can change.
