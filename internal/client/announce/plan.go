@@ -76,7 +76,7 @@ type Step struct {
 	IfStored *api.UploadCounts
 	// Redirects cover what the other holders do with it.
 	Redirects []api.Redirect
-	// IsOptional marks an upload that only keeps an older version from being sent.
+	// IsOptional marks an upload whose failure holds up no contact.
 	IsOptional bool
 }
 
@@ -153,6 +153,9 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 		case index >= 0:
 			if step.Missing = pending; status != nil {
 				step.Missing = pending.Subtract(status.Held)
+			}
+			if step.IsStandby && !a.State.HasLease() {
+				step.Missing, step.IsOptional = step.Missing.Subtract(step.Missing.Subtract(assessment.listFlaggedTags())), true
 			}
 			if slices.ContainsFunc(assessment.successors, step.Missing.Contains) {
 				step.Redirects = assessment.buildRedirects(step.Missing)
@@ -320,7 +323,11 @@ func (e *Evidence) selectHolders(a *Account, answers []Answer, timers Timers, no
 	} else if e.isWaitingForHolder(a, timers, now) {
 		return nil
 	} else if index := findFirstHolder(usable); index >= 0 {
-		preferred = usable[index : index+1]
+		preferred = []Answer{usable[index]}
+		// The updates must not depend only on a relay that the user has left.
+		if first := usable[0].Mailbox; preferred[0].Mailbox.Draining && !first.Draining && first.Address.Domain() != usable[index].Mailbox.Address.Domain() {
+			preferred = append(preferred, usable[0])
+		}
 	}
 	// If no relay is usable, one that has the version is as good as any other.
 	if index := slices.IndexFunc(answering, func(answer Answer) bool { return answer.findUpload(e.Version) != nil }); index >= 0 {
@@ -342,7 +349,7 @@ func (e *Evidence) isWaitingForHolder(a *Account, timers Timers, now time.Time) 
 	// A sibling's version whose hold has ended may have been sent by any relay.
 	isHolderUnknown := !e.IsConfirmed && a.State.GetLastListChange().ID != a.Progress.OwnChange && !now.Before(e.HoldEnd)
 	for _, report := range e.Reports {
-		mayHold := report.MayHold || isHolderUnknown && report.At.IsZero() || report.Upload != nil && len(report.Upload.Held) > 0
+		mayHold := report.MayHold || isHolderUnknown && report.At.IsZero() || report.Upload != nil && len(report.Upload.Held) > 0 && !report.Upload.IsStandby
 		if mayHold && !report.Failure.Since.IsZero() && now.Before(e.computeFailoverTime(report, timers)) {
 			return true
 		}
@@ -356,7 +363,7 @@ func findFirstHolder(answers []Answer) int {
 	found, highest := -1, uint32(0)
 	for index, answer := range answers {
 		for _, status := range answer.Uploads {
-			if len(status.Held) > 0 && status.Version > highest {
+			if len(status.Held) > 0 && !status.IsStandby && status.Version > highest {
 				found, highest = index, status.Version
 			}
 		}
@@ -387,6 +394,20 @@ func (s *Assessment) ListPendingTags() release.TagSet {
 	for _, contact := range s.pending {
 		for _, target := range contact.targets {
 			tags = append(tags, target.getDeliveryTag())
+		}
+	}
+	return release.NewTagSet(tags)
+}
+
+// listFlaggedTags returns the pending tags that a query can find. A standby without a lease has no other way to avoid a repeat.
+func (s *Assessment) listFlaggedTags() release.TagSet {
+	var tags []release.Tag
+	for _, contact := range s.pending {
+		notations := contact.readNotations()
+		for _, target := range contact.targets {
+			if notations.IsFlagged(target.Address) {
+				tags = append(tags, target.getDeliveryTag())
+			}
 		}
 	}
 	return release.NewTagSet(tags)

@@ -347,6 +347,7 @@ func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
 			if served = append(served, step.Mailbox.Address); answer.Err != nil && !answer.IsUnsupported() && !step.IsOptional {
 				failure = answer.Err
 			}
+			answer.IsUploadLost = answer.IsUploadLost && !step.IsStandby // Nothing waits for a standby.
 			p.applyAnswer(answer)
 		}
 		if !p.hasUsableAnswer() {

@@ -101,7 +101,6 @@ func TestFurtherChangeDelaysNoRedirect(t *testing.T) {
 		"one device":          network + "user alice old\n" + start + "21m add alice other",
 		"change of a sibling": network + "user alice old devices=2\n" + start + "21m add alice.1 other",
 		"holder is left":      network + "user alice old\n" + start + "21m move alice other",
-		"no record relays":    "settings no_record_relays\n" + network + "user alice old\n" + start + "21m add alice other",
 	} {
 		t.Run(name, func(t *testing.T) { runStrictly(t, schedule, simtest.Options{}) })
 	}

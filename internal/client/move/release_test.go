@@ -373,3 +373,17 @@ func TestHiddenRelayIsNoRecordRelayAndNoHolder(t *testing.T) {
 		})
 	}
 }
+
+func TestBurstWithoutALeaseDoesNotDependOnARelayThatWasLeft(t *testing.T) {
+	const burst = "settings no_record_relays\n" + offlineMover + "0s move alice new\n5m move alice second\n"
+	for name, fault := range map[string]string{
+		"no fault":                       "",
+		"it dies":                        "8m destroy new",
+		"it cannot reach a contact":      "8m partition far from=new for=1h",
+		"it is down across the release":  "11m30s kill new for=3m",
+		"a contact's relay is down then": "11m30s kill far for=3m",
+		"a third change":                 "9m move alice spare",
+	} {
+		t.Run(name, func(t *testing.T) { runStrictly(t, burst+fault, simtest.Options{}) })
+	}
+}

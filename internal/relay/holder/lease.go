@@ -397,8 +397,14 @@ func (r *round) noteMajority() {
 func (r *round) shouldYield(now time.Time) bool {
 	r.noteReady(now)
 	awaitsSuccessors := r.awaitsSuccessors(now) // That wait also runs during a deferral.
-	r.isYielding = r.isDeferring(now) || awaitsSuccessors || r.awaitsConfirmation(now)
+	r.isYielding = r.isDeferring(now) || awaitsSuccessors || r.awaitsConfirmation(now) || r.awaitsFirstHolder(now)
 	return r.isYielding
+}
+
+// awaitsFirstHolder keeps a standby without a lease from racing the holder to a destination that has
+// just returned. It then asks what that holder has delivered.
+func (r *round) awaitsFirstHolder(now time.Time) bool {
+	return r.upload.isStandby && !r.upload.isLeased() && now.Sub(r.upload.waits.readySince) < r.timers.forcedRelease
 }
 
 // awaitsConfirmation reports whether another holder may have stored the update of a ready
