@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/release"
 )
 
 // DeliveryKey derives the IDs of an account's deliveries. All of its devices have the same one.
@@ -26,21 +27,19 @@ const (
 // DeriveChatID returns the ID of the message messageID for recipient, whose certificate has salt.
 // It is the same at each of the recipient's addresses.
 func (k DeliveryKey) DeriveChatID(recipient cert.Fingerprint, salt cert.Salt, messageID string) api.DeliveryID {
-	return k.deriveID(chatIDKind, recipient, salt, []byte(messageID))
+	return k.deriveID(append(append([]byte{chatIDKind, byte(len(recipient))}, recipient...), messageID...), salt)
 }
 
-// DeriveUpdateID returns the ID of the list version for one address of recipient, whose certificate
-// has salt. It differs between addresses, so that a holder cannot pair them. counter is the number of
-// reopenings of mailbox.
-func (k DeliveryKey) DeriveUpdateID(recipient cert.Fingerprint, salt cert.Salt, version uint32, mailbox address.Address, counter uint32) api.DeliveryID {
-	subject := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, version), counter)
-	return k.deriveID(updateIDKind, recipient, salt, append(subject, mailbox...))
+// DeriveUpdateID returns the ID of the list version for the address that tag stands for, whose certificate
+// has salt. It differs between a contact's addresses, so that a holder cannot pair them. A device that has
+// only the tag, from a sibling's upload, can derive it too.
+func (k DeliveryKey) DeriveUpdateID(tag release.Tag, salt cert.Salt, version uint32) api.DeliveryID {
+	return k.deriveID(binary.BigEndian.AppendUint32(release.AppendTag([]byte{updateIDKind}, tag), version), salt)
 }
 
-func (k DeliveryKey) deriveID(kind byte, recipient cert.Fingerprint, salt cert.Salt, subject []byte) api.DeliveryID {
+func (k DeliveryKey) deriveID(input []byte, salt cert.Salt) api.DeliveryID {
 	mac := hmac.New(sha256.New, k[:])
-	mac.Write(append([]byte{kind, byte(len(recipient))}, recipient...))
-	mac.Write(subject)
+	mac.Write(input)
 	return ApplySalt(api.DeliveryID(mac.Sum(nil)), salt)
 }
 

@@ -15,8 +15,7 @@ func TestEveryInputChangesADeliveryID(t *testing.T) {
 	for index, id := range []api.DeliveryID{
 		key.DeriveChatID("A", 0, "m"), DeliveryKey{2}.DeriveChatID("A", 0, "m"), key.DeriveChatID("B", 0, "m"),
 		key.DeriveChatID("A", 1, "m"), key.DeriveChatID("A", 0, "n"),
-		key.DeriveUpdateID("A", 0, 1, "a@r.test", 0), key.DeriveUpdateID("B", 0, 1, "a@r.test", 0), key.DeriveUpdateID("A", 1, 1, "a@r.test", 0),
-		key.DeriveUpdateID("A", 0, 2, "a@r.test", 0), key.DeriveUpdateID("A", 0, 1, "b@r.test", 0), key.DeriveUpdateID("A", 0, 1, "a@r.test", 1),
+		key.DeriveUpdateID(1, 0, 1), key.DeriveUpdateID(2, 0, 1), key.DeriveUpdateID(1, 1, 1), key.DeriveUpdateID(1, 0, 2),
 	} {
 		if ids[id] {
 			t.Errorf("ID %d repeats an earlier one", index)

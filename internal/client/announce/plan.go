@@ -98,7 +98,7 @@ type Recipient struct {
 func (r Recipient) ListIDs(key account.DeliveryKey, version uint32) (ids []api.DeliveryID) {
 	salt := cert.ReadDeliveryNotations(r.Certificate).Salt
 	for _, target := range r.Targets {
-		ids = append(ids, key.DeriveUpdateID(r.Fingerprint, salt, version, target.Address, target.Counter%repeatStep))
+		ids = append(ids, key.DeriveUpdateID(target.getFirstTag(), salt, version))
 	}
 	return ids
 }

@@ -21,6 +21,9 @@ import (
 // restart causes neither a query nor a lookup.
 const restartTimeout = 5 * time.Minute
 
+// maxGuessedQuestions is the size of a request up to which it asks for the IDs of unknown tags.
+const maxGuessedQuestions = 1024
+
 // holderReceipts has, by domain, the positions of the deliveries that one holder has made.
 type holderReceipts struct {
 	delivered release.TagSet
@@ -234,16 +237,25 @@ func (e *Evidence) ListQuestions(assessment *Assessment, key account.DeliveryKey
 			contacts = append(contacts, contact.taggedContact)
 		}
 	}
+	// A sibling may have reached a contact at an address that this device has missed.
+	unknown := e.Delivered.Subtract(assessment.book.known)
 	for _, contact := range contacts {
 		notations := contact.readNotations()
 		for _, listed := range contact.current {
 			// A drain or an upload of fetched IDs may have brought the ID of another address. Asking for it
 			// pairs the two, so an address that has got its own is asked only for that.
+			var tags []release.Tag
 			for index, source := range contact.all {
 				if source == listed || !e.isDelivered(listed) && (index == len(contact.current) || e.isSubmitted(source.getFirstTag())) {
-					id := key.DeriveUpdateID(contact.Fingerprint, notations.Salt, e.Version, source.Address, source.Counter%repeatStep)
-					questions = append(questions, Question{contact.Fingerprint, ledger.ListedAddress{Address: listed.Address, IsFlagged: notations.IsFlagged(listed.Address)}, id})
+					tags = append(tags, source.getFirstTag())
 				}
+			}
+			if !contact.isTracked && len(contact.former) > 0 && len(questions)+len(unknown) <= maxGuessedQuestions {
+				tags = append(tags, unknown...)
+			}
+			for _, tag := range tags {
+				asked := ledger.ListedAddress{Address: listed.Address, IsFlagged: notations.IsFlagged(listed.Address)}
+				questions = append(questions, Question{contact.Fingerprint, asked, key.DeriveUpdateID(tag, notations.Salt, e.Version)})
 			}
 		}
 	}

@@ -190,6 +190,7 @@ func (p *pass) buildGroups(ctx context.Context, plan announce.Plan) (groups []ap
 func (p *pass) fetchGroups(ctx context.Context, source announce.Source) (groups []api.Group, err error) {
 	ctx, cancel := context.WithTimeout(ctx, groupsTimeout)
 	defer cancel()
+	key := account.NewDeliveryKey(p.Identity)
 	list, err := p.API.ListUploads(ctx, source.Mailbox.Credentials, true)
 	for _, status := range list.Uploads {
 		if status.Version != source.Version {
@@ -204,6 +205,10 @@ func (p *pass) fetchGroups(ctx context.Context, source announce.Source) (groups 
 			group.Recipients = slices.DeleteFunc(group.Recipients, func(recipient api.TaggedRecipient) bool {
 				return source.Version != p.evidence.Version && p.book.Contains(recipient.Tag)
 			})
+			for index := 0; index < len(group.Recipients) && source.Version != p.evidence.Version; index++ {
+				// If the contact has a salt, a sibling's recheck finds this ID absent, and repeats the update.
+				group.Recipients[index].ID = key.DeriveUpdateID(group.Recipients[index].Tag, 0, p.evidence.Version)
+			}
 			groups = append(groups, group)
 		}
 	}
