@@ -137,10 +137,10 @@ func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger
 		return ledger.Decision{Delivery: delivery, ReviewAt: end}, true
 	}
 	decision := ledger.Decide(delivery, input)
-	// The state of a domain that is down is the answer.
-	decision.NeedsQuery = decision.NeedsQuery && slices.ContainsFunc(input.Addresses, func(listed ledger.ListedAddress) bool {
-		return input.Domains[listed.Address.Domain()].State != api.DomainDown
-	})
+	mayAnswer := func(target Target) bool { return input.Domains[target.Address.Domain()].State != api.DomainDown }
+	if decision.NeedsQuery && contact.isListed(decision.Receipt.Address) && !slices.ContainsFunc(contact.current, mayAnswer) {
+		decision.NeedsQuery = false // The states of the domains are the answer.
+	}
 	if decision.State == ledger.StateDelivered && !contact.hasTarget(Target.isRepeat) {
 		decision.Targets = nil // Only the backoff of further repeats needs them.
 	}

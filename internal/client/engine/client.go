@@ -47,8 +47,9 @@ type Client struct {
 	// followedMailboxes has the follower of each address whose mail Run fetches as it arrives.
 	followedMailboxes sync.Map
 	// followers also has those that are not online.
-	followers   sync.Map
-	hasIncident atomic.Bool
+	followers sync.Map
+	// hasRestoredRelay makes Run ask the relays about the account's updates and records again.
+	hasRestoredRelay atomic.Bool
 	// unstoredSizes has the size of the unstoredMail of each address.
 	unstoredSizes sync.Map
 	// needsSurvey is set by each new connection, because the relay may have been restored.

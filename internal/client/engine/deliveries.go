@@ -112,7 +112,6 @@ func (s *queryScheduler) reconcile(ctx context.Context) (time.Time, error) {
 		}
 		if domains, err = c.surveyDeliveries(ctx, outgoing.QueryOptions{IsForced: isForced}); err == nil {
 			s.nextSurvey, s.surveyCount = c.Clock.Now().Add(surveyBackoff.Delay(s.surveyCount)), s.surveyCount+1
-			err = c.pollIncidents(ctx)
 		} else if isForced {
 			c.needsSurvey.Store(true)
 		}

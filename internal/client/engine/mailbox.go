@@ -100,7 +100,7 @@ func (c *Client) detectRestore(ctx context.Context, reader *mailboxReader, progr
 // handleRestore repeats what the relay of owner may have lost with part of its state.
 func (c *Client) handleRestore(tx *store.Tx, owner profile.Address) error {
 	tx.NotifyWatcher()
-	tx.OnCommit(c.handleIncident)
+	tx.OnCommit(func() { c.hasRestoredRelay.Store(true) })
 	stored, err := records.LoadAccount(tx)
 	if err != nil {
 		return err

@@ -89,9 +89,6 @@ func (c *Client) readBeforeUpload(ctx context.Context) error {
 	return c.DropRelayFailure(ctx, "fetch mail", c.readBeforeSending(ctx))
 }
 
-// handleIncident makes Run ask the relays about the account's updates and records again.
-func (c *Client) handleIncident() { c.hasIncident.Store(true) }
-
 // listSteps returns the steps with which Run does the work of Sync, apart from that
 // on each mailbox. Goroutines that they start are added to workers.
 func (c *Client) listSteps(workers *sync.WaitGroup) []step {
@@ -109,7 +106,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 			}
 			// A sibling may have written only copies that are not watched, and a restored
 			// profile lacks its own later changes.
-			force := c.hasIncident.Swap(false) || isFirstPass
+			force := c.hasRestoredRelay.Swap(false) || isFirstPass
 			isFirstPass = false
 			return c.announceChange(ctx, force)
 		}},

@@ -88,8 +88,8 @@ type ContactProgress struct {
 	Reached int `json:"reached"`
 	// Redirected contacts had moved, and have the update at a new address.
 	Redirected int `json:"redirected"`
-	// Repaired contacts were sent the update again, because they wrote to an old
-	// address after their stock relay may have deleted it. They are also counted
+	// Repaired contacts were sent the update again, because their relay had lost it, or they
+	// wrote to an old address after their stock relay may have deleted it. They are also counted
 	// in one of the other fields.
 	Repaired int `json:"repaired"`
 	// Pending contacts are not known to have it yet.

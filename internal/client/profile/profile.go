@@ -116,7 +116,7 @@ func selectRoute(request *http.Request) fetch.Route {
 	case path == api.PathRecordExchange, path == api.PathDeliveries:
 		return fetch.RouteAsync
 	case path == api.PathUploads && request.Method == http.MethodGet,
-		slices.ContainsFunc([]string{api.PathInfo, api.PathProgress, api.PathDevices, api.PathDrain, api.PathFetchedIDs}, hasPrefix):
+		slices.ContainsFunc([]string{api.PathInfo, api.PathDevices, api.PathDrain, api.PathFetchedIDs}, hasPrefix):
 		return fetch.RouteOrdered
 	}
 	return fetch.RouteFallback

@@ -14,18 +14,18 @@ type RelayState struct {
 	Problem      string
 	// WaitedAt is when the failing relay was last given the whole timeout.
 	WaitedAt time.Time
-	// Epoch is from the last login, and Incidents from the last api.ProgressReport.
-	Epoch, Incidents string
+	// Epoch is from the last login.
+	Epoch string
 }
 
 // GetRelayState returns the zero value if nothing is stored for owner.
 func (tx *Tx) GetRelayState(owner address.Address) (RelayState, error) {
 	state, _, err := getRow(tx, func(row rowScanner) (state RelayState, err error) {
 		var failingSince, waitedAt int64
-		err = row.Scan(&failingSince, &state.Problem, &waitedAt, &state.Epoch, &state.Incidents)
+		err = row.Scan(&failingSince, &state.Problem, &waitedAt, &state.Epoch)
 		state.FailingSince, state.WaitedAt = decodeTime(failingSince), decodeTime(waitedAt)
 		return state, err
-	}, "SELECT failing_since, problem, waited_at, epoch, incidents FROM relays WHERE address = ?", owner.String())
+	}, "SELECT failing_since, problem, waited_at, epoch FROM relays WHERE address = ?", owner.String())
 	return state, err
 }
 
@@ -35,8 +35,8 @@ func (tx *Tx) PutRelayState(owner address.Address, state RelayState) error {
 	if err != nil || previous == state {
 		return err
 	}
-	_, err = tx.execute("INSERT OR REPLACE INTO relays (address, failing_since, problem, waited_at, epoch, incidents) VALUES (?, ?, ?, ?, ?, ?)",
-		owner.String(), encodeTime(state.FailingSince), state.Problem, encodeTime(state.WaitedAt), state.Epoch, state.Incidents)
+	_, err = tx.execute("INSERT OR REPLACE INTO relays (address, failing_since, problem, waited_at, epoch) VALUES (?, ?, ?, ?, ?)",
+		owner.String(), encodeTime(state.FailingSince), state.Problem, encodeTime(state.WaitedAt), state.Epoch)
 	if err != nil || previous.FailingSince.IsZero() == state.FailingSince.IsZero() {
 		return err
 	}
@@ -54,4 +54,9 @@ func (tx *Tx) LoadFacts() (facts ledger.Facts, err error) {
 	}, `SELECT address, NOT draining, coalesce(failing_since, 0), coalesce(problem, '')
 		FROM mailboxes LEFT JOIN relays USING (address) ORDER BY closing, list_index`)
 	return facts, err
+}
+
+// migrateRelayStates deletes the digest of the incidents that a relay had reported.
+func migrateRelayStates(tx *Tx) error {
+	return tx.executeScript("ALTER TABLE relays DROP COLUMN incidents;")
 }

@@ -25,6 +25,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 	},
 	4: {
 		migrateDomains,
+		migrateRelayStates,
 		migrateGroups,
 		migrateStamps,
 		migrateLastFetch,
