@@ -138,7 +138,7 @@ func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger
 	}
 	decision := ledger.Decide(delivery, input)
 	mayAnswer := func(target Target) bool { return input.Domains[target.Address.Domain()].State != api.DomainDown }
-	if decision.NeedsQuery && contact.isListed(decision.Receipt.Address) && !slices.ContainsFunc(contact.current, mayAnswer) {
+	if decision.NeedsQuery && !slices.ContainsFunc(contact.current, mayAnswer) {
 		decision.NeedsQuery = false // The states of the domains are the answer.
 	}
 	if decision.State == ledger.StateDelivered && !contact.hasTarget(Target.isRepeat) {

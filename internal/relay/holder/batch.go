@@ -274,7 +274,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 
 // refreshUpload applies the queue's progress and known, and reports whether u changed.
 func (s *Service) refreshUpload(reader store.Reader, u *upload, known evidence, now time.Time) (hasChanged bool, err error) {
-	hasChanged = u.rebaseHold(now)
+	hasChanged = u.convertHold(s.getClockOffset())
 	for _, ticket := range u.listOpenTickets() {
 		progress, err := s.getProgress(reader, u.owner, ticket)
 		if err != nil {

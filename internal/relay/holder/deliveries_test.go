@@ -72,7 +72,7 @@ func TestReceiptIsNeverThatOfALaterEpoch(t *testing.T) {
 	})
 }
 
-func TestUploadWithoutIDsIsSentOnce(t *testing.T) {
+func TestUploadWithoutIDsIsSentOnceAtTheEndOfItsHold(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		readFile := func(name string) []byte {
 			content, err := os.ReadFile("testdata/8252bf8-" + name + ".bin")
@@ -90,9 +90,12 @@ func TestUploadWithoutIDsIsSentOnce(t *testing.T) {
 			tx.Set(id.buildKey(tableActive), readFile("active"))
 			return err
 		}))
+		time.Sleep(10 * time.Minute)
+		f.outageSum = 48 * time.Hour
 		f.start()
+		time.Sleep(time.Minute)
 		f.requireHeldGroup(f.buildUpload(1, 20, 0).Groups[0])
-		time.Sleep(15 * time.Minute)
+		time.Sleep(2 * time.Minute)
 		if status := f.getStatus(1); f.countDeliveries() != 20 || len(status.Delivered) != 20 || status.HasIDs {
 			t.Errorf("%d deliveries, %d delivered tags and HasIDs %t, expected 20, 20 and false", f.countDeliveries(), len(status.Delivered), status.HasIDs)
 		}

@@ -36,7 +36,9 @@ type fixture struct {
 	clock  *clock.Clock
 	queue  *queue.Queue
 	holder *Service
-	stop   func()
+	// outageSum is how far the holder's expiry clock lags.
+	outageSum time.Duration
+	stop      func()
 
 	mutex   sync.Mutex
 	records map[recordLocation]record.Record
@@ -85,7 +87,7 @@ func (f *fixture) start() {
 		QueryDeliveries: func(context.Context, address.Address, api.DeliveryRequest) (api.DeliveryReport, error) {
 			return api.DeliveryReport{}, nil
 		},
-		Clock: f.clock, ExpiryClock: f.clock, Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		Clock: f.clock, ExpiryClock: f.clock.NewSteady(f.clock.Now().Add(-f.outageSum)), Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	})
 	f.requireNoError(err)
 	var running sync.WaitGroup

@@ -109,9 +109,12 @@ func New(ctx context.Context, options Options) (*Service, error) {
 		return reader.Scan(table, table.End(), func(key, value []byte) (bool, error) {
 			id, keyErr := parseKey(key)
 			row, rowErr := decodeActiveRow(value)
+			if row.isOnWallClock {
+				row.dueAt = row.dueAt.Add(s.getClockOffset())
+			}
 			runAt := row.dueAt
-			if row.publishedSequence == 0 || runAt.Sub(now) > TakeoverTimeout+2*StandbyDelay {
-				runAt = now // An earlier release has stored a time of the wall clock.
+			if row.publishedSequence == 0 || row.isOnWallClock {
+				runAt = now
 			}
 			s.scheduler.add(id, store.Owner("account:"+id.owner), row.dueAt, runAt)
 			return true, errors.Join(keyErr, rowErr)
@@ -122,6 +125,9 @@ func New(ctx context.Context, options Options) (*Service, error) {
 	}
 	return s, nil
 }
+
+// getClockOffset returns how far the expiry clock is ahead of the wall clock.
+func (s *Service) getClockOffset() time.Duration { return s.clock.Now().Sub(s.options.Clock.Now()) }
 
 // Stats counts the uploads with work left.
 type Stats struct {
@@ -240,7 +246,7 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	if stored := (api.UploadCounts{RecipientCount: u.recipientCount, LeaseCount: u.leaseCount}); request.IfStored != nil && *request.IfStored != stored {
 		return api.Errorf(api.CodeConflict, "version %d has the counts %+v, expected %+v", u.version, stored, *request.IfStored)
 	}
-	u.rebaseHold(now)
+	u.convertHold(s.getClockOffset())
 	wasFinished := !u.hasRecipients()
 	u.applyEvidence(evidence{sealedRelease: request.Release, skip: content.Skip}, now)
 	hadRecipients, previouslyHeld := u.hasRecipients(), u.listHeldTags()

@@ -27,9 +27,10 @@ const (
 )
 
 const (
-	// rowVersion is that of tableUploads. The one before lacks lacksIDs, and conversion.go has the first.
-	rowVersion       = 3
-	activeRowVersion = 1
+	// rowVersion is that of tableUploads. The one before lacks lacksIDs and isOnWallClock, and conversion.go has the first.
+	rowVersion = 3
+	// activeRowVersion 1 has the same fields, with a time of the wall clock.
+	activeRowVersion = 2
 	// maxInlineBytes is the size above which a group is stored in chunks, outside the transaction.
 	maxInlineBytes = store.ChunkBytes
 )
@@ -51,6 +52,7 @@ func parseKey(key []byte) (identifier, error) {
 type activeRow struct {
 	dueAt             time.Time
 	publishedSequence uint64
+	isOnWallClock     bool
 }
 
 func saveActiveRow(tx *store.Tx, u *upload) {
@@ -58,8 +60,9 @@ func saveActiveRow(tx *store.Tx, u *upload) {
 }
 
 func decodeActiveRow(value []byte) (activeRow, error) {
-	decoder := store.NewDecoder(value, activeRowVersion)
-	return activeRow{decoder.ReadTime(), decoder.ReadUint()}, decoder.Finish()
+	version := store.SelectVersion(value, 1, activeRowVersion)
+	decoder := store.NewDecoder(value, version)
+	return activeRow{decoder.ReadTime(), decoder.ReadUint(), version < activeRowVersion}, decoder.Finish()
 }
 
 // indexReader returns the index of a group, or nil to leave the group without recipients.
@@ -170,7 +173,7 @@ func encodeUpload(u *upload) []byte {
 	row.PutUint(u.publishedSequence).PutBool(u.hasNewer).PutTime(u.waits.readySince).PutTime(u.waits.failingSince)
 	row.PutUint(u.waits.claim.sequence).PutUint(u.waits.claim.claimant).PutTime(u.waits.claim.since).PutBool(u.isAdvisory).PutTime(u.waits.pausedSince)
 	encodeRedirects(row.PutTime(u.waits.replacedSince), u.redirects)
-	row.PutBytes(u.adopted.Append(nil)).PutBool(u.lacksIDs).PutUint(uint64(len(u.groups)))
+	row.PutBytes(u.adopted.Append(nil)).PutBool(u.lacksIDs).PutBool(u.isOnWallClock).PutUint(uint64(len(u.groups)))
 	for _, entry := range u.groups {
 		entry.encodeState(row)
 	}
@@ -204,7 +207,7 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 		}
 	}
 	if version == legacyRowVersion {
-		u.groups, u.lacksIDs = decodeLegacyGroups(row), true
+		u.groups, u.lacksIDs, u.isOnWallClock = decodeLegacyGroups(row), true, true
 		return u, cmp.Or(row.Finish(), skipErr, deliveredErr)
 	}
 	u.publishedSequence, u.hasNewer, u.waits.readySince, u.waits.failingSince = row.ReadUint(), row.ReadBool(), row.ReadTime(), row.ReadTime()
@@ -214,6 +217,7 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 	u.redirects, redirectsErr = decodeRedirects(row)
 	u.adopted, adoptedErr = release.ParseTagSet(row.ReadSharedBytes())
 	u.lacksIDs = version < rowVersion || row.ReadBool()
+	u.isOnWallClock = version < rowVersion || row.ReadBool()
 	for range row.ReadCount() {
 		entry, err := decodeGroup(row, readIndex)
 		if err != nil {

@@ -55,7 +55,7 @@ func (s *Service) describeUploads(reader store.Reader, uploads []*upload, includ
 }
 
 func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) (api.UploadStatus, error) {
-	u.rebaseHold(now)
+	u.convertHold(s.getClockOffset())
 	status := api.UploadStatus{
 		Version: u.version, ReleaseIn: api.Duration(max(u.holdEnd.Sub(now), 0)), IsStandby: u.isStandby,
 		Revision: uint32(u.sealedRelease.Sequence), Skip: u.skip, Adopted: u.adopted, RecipientCount: u.recipientCount,

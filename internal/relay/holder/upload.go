@@ -37,10 +37,11 @@ type upload struct {
 	identifier
 	// nonce is random, and identifies the upload's claims.
 	nonce uint64
-	// uploadedAt is when holdEnd was set. Both are on the expiry clock.
-	uploadedAt, holdEnd time.Time
-	isStandby           bool
-	expiresAt           time.Time
+	// uploadedAt is when holdEnd was set. Times are on the expiry clock, unless an earlier
+	// release has stored them and isOnWallClock is set.
+	uploadedAt, holdEnd      time.Time
+	isOnWallClock, isStandby bool
+	expiresAt                time.Time
 	// lacksIDs means that an earlier release has uploaded or stored recipients, which have no IDs.
 	lacksIDs bool
 
@@ -190,13 +191,18 @@ func (u *upload) getDueTime() time.Time {
 	return due
 }
 
-// rebaseHold restarts a hold that begins in the future, and reports whether it did. Earlier
-// releases have stored it on the wall clock, which is ahead by the relay's outages.
-func (u *upload) rebaseHold(now time.Time) bool {
-	if u.uploadedAt.Sub(now) <= RoundInterval {
+// convertHold moves a hold from the wall clock to the expiry clock, which is ahead by offset, and reports
+// whether it did. The other times of an earlier release only start waits, which restart if they lie ahead.
+func (u *upload) convertHold(offset time.Duration) bool {
+	if !u.isOnWallClock {
 		return false
 	}
-	u.uploadedAt, u.holdEnd = now, now.Add(u.holdEnd.Sub(u.uploadedAt))
+	for _, instant := range []*time.Time{&u.uploadedAt, &u.holdEnd, &u.progressAt, &u.sentAt, &u.leaseEnd} {
+		if !instant.IsZero() {
+			*instant = instant.Add(offset)
+		}
+	}
+	u.isOnWallClock = false
 	return true
 }
 
