@@ -66,7 +66,7 @@ func (p *pass) queryDeliveries(ctx context.Context, checksUploads, needsDomains 
 
 // askQuestions also reads the states of the domains, and applies both.
 func (p *pass) askQuestions(ctx context.Context, questions []announce.Question) error {
-	request := query.Request{Domains: p.assessment.Domains, IsUnverified: !p.HasFetched}
+	request := query.Request{Domains: p.assessment.Domains}
 	for _, question := range questions {
 		request.Questions = append(request.Questions, query.Question{ListedAddress: question.ListedAddress, ID: question.ID})
 	}
