@@ -41,7 +41,7 @@ func TestStatusCountsAContactThatIsStoredDuringItsInspection(t *testing.T) {
 	})
 	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
 		response, err := next.RoundTrip(request)
-		if request.Method == http.MethodGet && request.URL.Path == api.PathDrain {
+		if request.Method == http.MethodPut && request.URL.Path == api.PathDrain {
 			importContact()
 		}
 		return response, err
