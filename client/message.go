@@ -70,8 +70,6 @@ const (
 	DeliveryWaiting = chat.DeliveryWaiting
 	// DeliveryDelivered means that the relay of every recipient has stored it. It says nothing about reading.
 	DeliveryDelivered = chat.DeliveryDelivered
-	// DeliveryCancelled means that it was given up before any relay of a recipient had confirmed it.
-	DeliveryCancelled = chat.DeliveryCancelled
 )
 
 // Message is a chat message, incoming or outgoing.

@@ -34,8 +34,8 @@ decision, and the loop never ended in virtual time. They are rounded up.
 
 ## Cost
 
-A hidden move repeats the open deliveries to the mover, which the claims of a closing relay used to avoid (`TestFetchedChatIsSentOnceMoreAfterAHiddenMove`). The
-alternative is to upload IDs that the former relay knows, and so to let it find the new address.
+At first a hidden move repeated all open deliveries to the mover, and failed `TestFetchedChatIsNotSentAgainAfterACleanShutdown`. Since `cccf770` the mover converts
+the fetched IDs to the new salt. Only a second hidden move still causes those repeats.
 
 With 2,000 valid receipts for one contact, finding what to ask reads one row, and a restart of that relay rewrites none (`TestValidReceiptsCostNoRowsAndSurviveARestart`).
 

@@ -56,6 +56,7 @@ func TestFetchedChatIsNotSentAgainAfterACleanShutdown(t *testing.T) {
 		"earlier restore of the new relay": {offlineRecipient, []string{"backup three", "5m", "restore three", "5m", notice, "move bob three", "1h", "close two"}},
 		"both users move":                  {"user alice two\nuser bob two\ncontacts alice bob", []string{notice, "move bob three", "20m", "move alice four", "30m", "close two"}},
 		"later change of the list":         {offlinePair, []string{notice, "move bob three", "30m", "close two", "add bob four", "20m", "sync alice stay=30m"}},
+		"no forwarding":                    {offlineRecipient, []string{notice, "move bob three no_forward", "30m", "close two"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simulate(t, test.users, func(r *run) {
@@ -65,15 +66,6 @@ func TestFetchedChatIsNotSentAgainAfterACleanShutdown(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The new relay must learn no earlier ID, because the old one could query for it.
-func TestFetchedChatIsSentOnceMoreAfterAHiddenMove(t *testing.T) {
-	simulate(t, offlineRecipient, func(r *run) {
-		r.runSteps("send alice bob stay=1m", "1m", "sync bob", "notice two in=2h suggest=three", "move bob three no_forward", "30m", "close two", "40m", "sync bob")
-		r.checkSubmissionCount("alice.0", 2)
-		r.checkReceivedCount("bob", 1)
-	})
 }
 
 func TestSenderWhoLearnsOfTheDeliveryAfterACleanShutdownSendsNothingAgain(t *testing.T) {

@@ -17,8 +17,6 @@ const (
 	DeliveryWaiting DeliveryState = "waiting"
 	// DeliveryDelivered means that the relay of every recipient has stored it. It says nothing about reading.
 	DeliveryDelivered DeliveryState = "delivered"
-	// DeliveryCancelled means that it was given up before any relay of a recipient had confirmed it.
-	DeliveryCancelled DeliveryState = "cancelled"
 )
 
 // addDeliveryStates sets Delivery and DeliveryReason of those messages that are in MessageStateSubmitted.
@@ -39,10 +37,9 @@ func addDeliveryStates(tx *store.Tx, messages []Message) error {
 		case message.State != MessageStateSubmitted:
 		case summary.Delay != "" || summary.FailedCount > summary.CancelledCount:
 			message.Delivery, message.DeliveryReason = DeliveryWaiting, cmp.Or(summary.Delay, summary.Failure)
-		case summary.PendingCount > 0:
+		// A cancellation ends the queries, but the user's relay may still deliver what it has queued.
+		case summary.PendingCount > 0, summary.Count > 0 && summary.CancelledCount == summary.Count:
 			message.Delivery = DeliveryUnconfirmed
-		case summary.Count > 0 && summary.CancelledCount == summary.Count:
-			message.Delivery = DeliveryCancelled
 		default:
 			message.Delivery = DeliveryDelivered
 		}

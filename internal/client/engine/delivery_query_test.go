@@ -120,6 +120,15 @@ func TestMessageToADeadRelayWaitsWithItsReason(t *testing.T) {
 	alice.syncUntilDelivery(chat.DeliveryDelivered)
 }
 
+func TestMessageInTheQueueStaysUnconfirmedAfterABlock(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	relays.Stop(1)
+	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.syncUntilDelivery(chat.DeliveryWaiting)
+	requireNoError(t, alice.Block(bob.Fingerprint()))
+	alice.syncUntilDelivery(chat.DeliveryUnconfirmed)
+}
+
 func TestMessageThatIsTooLargeForOneRelayGoesThroughTheOther(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	phone := alice.linkSibling()
