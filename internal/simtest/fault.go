@@ -88,6 +88,9 @@ func (w *World) applyFault(step schedule.Line, target *machine) error {
 		}
 	case "erase", "restore", "rollback":
 		return w.replaceDisk(step, target)
+	case "damage":
+		target.node.damageChat()
+		w.recordFault(step, target)()
 	case "full_disk":
 		target.node.fullCount.Add(1)
 		undo = func() { target.node.fullCount.Add(-1) }

@@ -193,7 +193,7 @@ func (w *World) describeFault(step schedule.Line, target *machine) (events []his
 	switch step.Verb {
 	case "wrong_clock":
 		event.Flags ^= history.Outage | history.StepsClock
-	case "reset":
+	case "reset", "damage":
 		event.Flags &^= history.Outage
 	case "latency":
 		if must(schedule.ParseDuration(step.Arguments[1])) < minOutageLatency {

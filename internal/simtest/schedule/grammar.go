@@ -48,6 +48,7 @@ var stepGrammars = map[string]string{
 	"backup":      "HOST",
 	"restore":     "HOST for=DURATION",
 	"rollback":    "NODE for=DURATION",
+	"damage":      "NODE",
 	"full_disk":   "NODE for=DURATION",
 	"wrong_clock": "HOST DURATION for=DURATION",
 	"jump":        "DURATION",
