@@ -77,6 +77,7 @@ func (c *Checker) checkSentChat(sender *user) {
 		}
 		if recipient := c.users[key.recipient]; recipient != nil && recipient.isLocal &&
 			!c.plan.IsBlocked(key.recipient, sender.index) && !c.plan.IsBlocked(sender.index, key.recipient) {
+			c.summary.Counters[CounterChatResends] += int64(max(len(sent.submissions)-1, 0))
 			c.checkChatArrived(c.newChatDelivery(sent, key.message, recipient), key.message)
 		}
 		if sender.isLocal && (index == 0 || keys[index-1].message != key.message) {

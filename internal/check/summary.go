@@ -44,6 +44,9 @@ const (
 	CounterPairsNotJudged = "pairs_not_judged"
 	// CounterChatNotJudged counts the messages without a verdict, for the second reason.
 	CounterChatNotJudged = "chat_not_judged"
+	// CounterChatResends counts, for each message and recipient, the submissions after the first.
+	// One to some members of a group counts for all.
+	CounterChatResends = "chat_resends"
 	// CounterChatViaOldAddress counts stored messages that were sent to a removed address.
 	CounterChatViaOldAddress = "chat_via_old_address"
 )

@@ -6,6 +6,7 @@ const (
 	eligibleCondition = "!candidate.LastSeen.Before(oldest)"
 	mergeCall         = "merged, changed, err := cert.Merge(stored, incoming)"
 	forwardLoop       = "for index, owner := range message.Recipients {"
+	closedCase        = "case d.State == StateClosed:"
 	holdDefault       = "func (t Timers) withDefaults() Timers {"
 )
 
@@ -73,10 +74,31 @@ var mutations = []mutation{
 		{"client/chat/receive.go", "isDuplicate, err := tx.HasMessage(row)", "OLD\nif MUTANT && isDuplicate { isDuplicate, row.MessageID = false, row.MessageID+\"-copy\" }"},
 	}},
 	{"submission-counts-as-delivery", "drain", "mutation-queue-lost", []edit{
-		{"client/ledger/judge.go", "now time.Time) Verdict {", "OLD\nif MUTANT && len(attempts) > 0 { return Verdict{State: StateDelivered} }"},
+		{"client/ledger/decide.go", closedCase, "case MUTANT && len(d.Targets) > 0:\nd.closeDelivery()\nOLD"},
 	}},
-	{"death-reopens-nothing", "drain", "mutation-mailbox-lost", []edit{
-		{"client/ledger/judge.go", "!destination.IsDead ||", "MUTANT || OLD"},
+	{"stored-closes-a-delivery", "drain", "mutation-mailbox-lost", []edit{
+		{"client/ledger/answers.go", "d.hasStatus(api.DeliveryFetched)", "OLD || MUTANT && d.hasStatus(api.DeliveryStored)"},
+	}},
+	{"sibling-assumes-delivery", "drain", "mutation-sibling-resends", []edit{
+		{"client/outgoing/incoming.go", "!hasIDs &&", "(!hasIDs || MUTANT) &&"},
+	}},
+	{"damage-notice-counts-as-fetched", "drain", "mutation-damaged-message", []edit{
+		{"relay/mailbox/content.go", "; !message.isLost", "OLD && !MUTANT"},
+	}},
+	{"timer-ignores-backward-step", "drain", "mutation-recheck-after-clock-step", []edit{
+		{"client/ledger/decide.go", "if start.After(d.input.Now)", "OLD && !MUTANT"},
+	}},
+	{"no-lookup-at-recheck", "drain", "mutation-abandoned-mailbox", []edit{
+		{"client/ledger/answers.go", "d.RecheckCount+1, true", "OLD && !MUTANT"},
+	}},
+	{"epoch-survives-restart", "drain", "mutation-mailbox-rollback", []edit{
+		{"relay/store/lineage.go", "if hasAbandoned {", "if MUTANT && last.Epoch != 0 { lineage[0].Epoch = last.Epoch } else OLD"},
+	}},
+	{"holder-reports-later-epoch", "reach", "mutation-update-rollback", []edit{
+		{"relay/holder/status.go", "mergeReceipts(status.Receipts, progress.Positions)", `OLD
+			for domain := range status.Receipts {
+				if MUTANT { status.Receipts[domain] = api.Position{Epoch: s.options.Queue.(*queue.Queue).GetDomain(domain).Lineage.GetEpoch()} }
+			}`},
 	}},
 
 	{"no-hold", "budget", "mutation-burst", []edit{

@@ -208,6 +208,9 @@ func (s *soak) printTotals() {
 	for _, promise := range s.total.Promises.List() {
 		fmt.Printf("%-50s %8d checked, %d violations\n", promise.Name, promise.Checked, promise.Violations)
 	}
+	for _, name := range []string{check.CounterChatResends, check.CounterRepeatedCopies, check.CounterSecondPayloads} {
+		fmt.Printf("%-50s %8d\n", name, s.total.Counters[name])
+	}
 	for _, section := range []struct {
 		prefix string
 		counts map[string]int64
