@@ -18,7 +18,7 @@ func listReceivedMail(owner *user) []fetchedMail {
 }
 
 // checkLateFetches is checkForwarding for a run without an audit. Mail that was still
-// unfetched when its forward was due must also have been fetched from a later mailbox.
+// unfetched when its forward was due must have reached a current mailbox by then, since a later copy may be a resend.
 func (c *Checker) checkLateFetches(owner *user) {
 	if !c.options.HasAllFetches || len(owner.lists) == 1 || owner.hasLostAllDevices() || owner.hasFlagAfter(owner.lists[0], history.NoForward) {
 		return
@@ -30,17 +30,20 @@ func (c *Checker) checkLateFetches(owner *user) {
 	}
 	for _, entry := range mail {
 		if isChecked[entry.message] || entry.arrival == 0 || final.published == forever || slices.Contains(final.mailboxes, entry.mailbox) ||
-			c.faults.hasAnyLoss(owner.relays, interval{owner.lists[1].earliest, forever}) ||
-			firstReads[entry.message] <= c.computeForwardDeadline(owner, max(entry.arrival, final.published)) {
+			c.faults.hasAnyLoss(owner.relays, interval{owner.lists[1].earliest, forever}) {
+			continue
+		}
+		due := c.computeForwardDeadline(owner, max(entry.arrival, final.published))
+		if firstReads[entry.message] <= due {
 			continue
 		}
 		isChecked[entry.message] = true
 		c.summary.Promises.Forwarding.Checked++
 		if !slices.ContainsFunc(mail, func(other fetchedMail) bool {
-			return other.message == entry.message && slices.Contains(final.mailboxes, other.mailbox)
+			return other.message == entry.message && slices.Contains(final.mailboxes, other.mailbox) && other.arrival <= due
 		}) {
-			c.reportViolation(&c.summary.Promises.Forwarding, "mail that reached a removed mailbox of %v at %v, and was first fetched at %v, is in no current mailbox",
-				owner, moment(entry.arrival), moment(entry.at))
+			c.reportViolation(&c.summary.Promises.Forwarding, "mail that reached a removed mailbox of %v at %v, and was first fetched at %v, was in no current mailbox by %v",
+				owner, moment(entry.arrival), moment(entry.at), moment(due))
 		}
 	}
 }

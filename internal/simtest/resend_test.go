@@ -44,10 +44,10 @@ func TestLosslessFaultCausesNoResendAndNoQuery(t *testing.T) {
 				time.Sleep(time.Hour)
 				after = counter.GetAll()
 			}}).Summary
-			if before["queries_sent"] == 0 || summary.Promises.Drain.Checked != contactCount*messagesPerContact {
-				t.Fatalf("%d IDs were queried for %d messages before the fault, expected queries for %d", before["queries_sent"], summary.Promises.Drain.Checked, contactCount*messagesPerContact)
+			if before["queries_received"] == 0 || summary.Promises.Drain.Checked != contactCount*messagesPerContact {
+				t.Fatalf("%d IDs were queried for %d messages before the fault, expected queries for %d", before["queries_received"], summary.Promises.Drain.Checked, contactCount*messagesPerContact)
 			}
-			queryCount, uploadCount := after["queries_sent"]-before["queries_sent"], after["uploads"]-before["uploads"]
+			queryCount, uploadCount := after["queries_received"]-before["queries_received"], after["uploads"]-before["uploads"]
 			if queryCount != 0 || uploadCount != 0 || countResends(summary) != 0 {
 				t.Errorf("the fault caused %d queried IDs, %d uploads and %d resends, expected none", queryCount, uploadCount, countResends(summary))
 			}

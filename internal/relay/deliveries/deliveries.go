@@ -12,6 +12,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/queue"
@@ -35,6 +36,8 @@ type Queue interface {
 	CheckDomain(ctx context.Context, domain string) api.DomainReport
 	ExpireDomainState(domain string)
 }
+
+var receivedQueryCount = counter.New("queries_received", "Delivery IDs that the relay's own accounts have asked it about.")
 
 // Options are the dependencies of a Service. Only FindHeld is optional.
 type Options struct {
@@ -74,6 +77,9 @@ type domainTask struct {
 
 // Answer returns the Domains and Answers for request, which must be valid.
 func (s *Service) Answer(ctx context.Context, owner address.Address, request api.DeliveryRequest) (api.DeliveryReport, error) {
+	for _, query := range request.Queries {
+		receivedQueryCount.Add(len(query.IDs))
+	}
 	tasks := make(map[string]*domainTask, len(request.Domains))
 	for domain := range request.Domains {
 		tasks[domain] = &domainTask{domain: domain}
