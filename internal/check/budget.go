@@ -22,12 +22,8 @@ const (
 	causeClockStep = "holder_clock_stepped"
 	// Second sets only: a device could hand its change to no relay for toleratedOutage.
 	causePublishedLate = "change_published_late"
-	// Repeats only: a relay of the contact lost mail, which reopens all deliveries to it.
+	// Repeats only: a relay of the contact lost the first copy, or the record of its fetch.
 	causeContactRelayLostData = "contact_relay_lost_data"
-	// Repeats only: a relay of the contact was unreachable for deathThreshold, which does the same.
-	causeContactRelayDead = "contact_relay_outage_over_10m"
-	// Repeats only: the holder got no reply for the first copy for over forcedReleaseTimeout.
-	causeReplyLost = "reply_lost_for_over_6m"
 )
 
 // checkReceivedUpdates judges the updates that recipient got from one mover.
@@ -204,27 +200,7 @@ func (s surplus) findRepeatCause() string {
 	if s.hasRollback(s.recipient.relays) || s.hasLostRelay(s.recipient.relays) {
 		return causeContactRelayLostData
 	}
-	for _, holder := range s.holders {
-		for _, target := range s.recipient.relays {
-			for _, outage := range s.faults.listLinkOutages(holder, target).merge() {
-				switch {
-				case outage.end < s.firstArrival.start-arrivalPrecision:
-				case outage.end == forever && (outage.start < s.period.start || s.hasLeftBeforeShutdown(s.recipient, target, outage.start)):
-				case min(outage.end, s.period.end)-outage.start >= deathThreshold:
-					return causeContactRelayDead
-				case outage.start <= s.firstArrival.end && min(outage.end, s.period.end)-outage.start > s.getOutageThreshold():
-					return causeReplyLost
-				}
-			}
-		}
-	}
 	return ""
-}
-
-// hasLeftBeforeShutdown reports whether target closed cleanly at closedAt, with time to
-// tell its peers that it had forwarded the mail of owner. That reopens nothing.
-func (c *Checker) hasLeftBeforeShutdown(owner *user, target relay, closedAt time.Duration) bool {
-	return c.faults.get(target).isClosedCleanly && !slices.Contains(owner.findPublishedList(closedAt-deathThreshold).relays, target)
 }
 
 // findSecondSetCause returns the limit under which one burst may cost two of updates, or "".

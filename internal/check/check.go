@@ -34,8 +34,6 @@ const (
 	toleratedOutage = 3 * time.Minute
 	// forcedReleaseTimeout is how long a holder waits for a majority of the record relays.
 	forcedReleaseTimeout = 6 * time.Minute
-	// deathThreshold is the outage after which a relay may be taken for dead.
-	deathThreshold = 10 * time.Minute
 	// chunkSize is the number of contacts that share one message of a set.
 	chunkSize = 200
 )

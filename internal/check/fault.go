@@ -27,8 +27,6 @@ type relayFaults struct {
 	nodeOutages map[uint32]intervals
 	// nodeRestarts has the times at which single nodes start again.
 	nodeRestarts map[uint32][]time.Duration
-	// isClosedCleanly means that the permanent outage is a planned shutdown.
-	isClosedCleanly bool
 }
 
 type faultIndex struct {
@@ -61,7 +59,6 @@ func (c *Checker) addFault(event history.Event) {
 		c.faults.jumps = append(c.faults.jumps, period)
 	case flags&history.Permanent != 0:
 		target := c.faults.edit(event.Mailbox)
-		target.isClosedCleanly = event.Text == "close"
 		target.outages = append(target.outages, interval{event.Reference, forever})
 		target.losses = append(target.losses, dataLoss{interval{-forever, event.Reference}, true})
 	case flags&history.LosesData != 0:

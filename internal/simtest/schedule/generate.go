@@ -92,6 +92,9 @@ func Generate(seed uint64, profile Profile, crashPoints []string) Schedule {
 	if g.IntN(2) == 0 {
 		g.addLateFetch()
 	}
+	if profile == ProfileLoss && g.IntN(3) == 0 {
+		g.addLateLoss()
+	}
 	generated, err := Parse(g.text.String())
 	if err != nil {
 		panic(fmt.Sprintf("the schedule of seed %d is invalid: %v", seed, err))
@@ -288,6 +291,22 @@ func (g *generator) addLateFetch() {
 	}
 	// The checker gives a forward 30 minutes before it requires one.
 	g.addStep(at+50*time.Minute, "sync %s", g.pickDevice(mover))
+}
+
+// addLateLoss adds a user who fetches nothing for weeks or months, after which the relay
+// loses the waiting chat and updates. The senders must still send them again.
+func (g *generator) addLateLoss() {
+	g.addLine("relay late\nuser sleeper late offline")
+	for _, sender := range g.users[:1+g.IntN(3)] {
+		g.addLine("contacts %s sleeper", sender.name)
+		g.addStep(g.drawTime(), "send %s sleeper", g.pickDevice(sender))
+	}
+	g.addStep(0, "backup late")
+	g.addStep(3*time.Hour, "jump %s", pick(g, "20d", "45d", "200d"))
+	lossTime, fault := 3*time.Hour+g.drawDuration(30*time.Minute), pick(g, "erase", "restore", "rollback", "destroy")
+	if g.addStep(lossTime, "%s late", fault); fault == "destroy" {
+		g.addStep(lossTime+g.drawDuration(20*time.Minute), "move sleeper %s", pick(g, g.relays...))
+	}
 }
 
 // addActivity adds messages, sessions of offline users, late contacts, and blocks during a hold.
