@@ -214,7 +214,7 @@ func (d *delivery) findCause(at, horizon time.Duration) cause {
 				sourceCause = causeSenderOffline
 			}
 		default:
-			if sourceCause = d.findSourceCause(from.device, at, current, targets); sourceCause == "" {
+			if sourceCause = d.findSourceCause(from.device, at, horizon, current, targets); sourceCause == "" {
 				return ""
 			}
 		}
@@ -266,8 +266,16 @@ func (d *delivery) findHeldCause(at time.Duration, current *ownList, targets []r
 }
 
 // findSourceCause returns "" if a running device can send the mail through a relay of the sender.
-func (d *delivery) findSourceCause(from *device, at time.Duration, current *ownList, targets []relay) cause {
+func (d *delivery) findSourceCause(from *device, at, horizon time.Duration, current *ownList, targets []relay) cause {
 	known, result := d.findKnownList(from, at), causeSenderCutOff
+	for _, held := range d.holdings {
+		// Until a mailbox that has the mail is lost, or unlisted, the sender has no reason to use another address.
+		for index, target := range held.known.relays {
+			if held.acquired <= at && d.faults.isUp(target, at) && d.faults.losesMail(target, at, horizon) && slices.Contains(known.mailboxes, held.known.mailboxes[index]) {
+				known = held.known
+			}
+		}
+	}
 	for _, holder := range from.findOwnList(at).relays {
 		if !d.isConnected(from, holder, at) {
 			continue

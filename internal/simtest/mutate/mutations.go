@@ -86,7 +86,7 @@ var mutations = []mutation{
 		{"relay/mailbox/content.go", "; !message.isLost", "OLD && !MUTANT"},
 	}},
 	{"timer-ignores-backward-step", "drain", "mutation-recheck-after-clock-step", []edit{
-		{"client/ledger/decide.go", "if start.After(d.input.Now)", "OLD && !MUTANT"},
+		{"client/ledger/decide.go", "backoff := chatRecheckBackoff", "if MUTANT && d.CheckedAt.After(d.input.Now) { return d.input.Now.Add(day) }\nOLD"},
 	}},
 	{"no-lookup-at-recheck", "drain", "mutation-abandoned-mailbox", []edit{
 		{"client/ledger/answers.go", "d.RecheckCount+1, true", "OLD && !MUTANT"},
