@@ -219,6 +219,9 @@ func (d *delivery) findCause(at, horizon time.Duration) cause {
 			}
 		}
 	}
+	if heldCause == causeSenderOfflineAfterLoss && sourceCause == causeAllCopiesLost {
+		return sourceCause // A holder keeps no copy of what it has delivered.
+	}
 	if heldCause == causeAllCopiesLost || sourceCause == causePartition || sourceCause == causeRecordRelaysGone || sourceCause == causeSenderCutOff {
 		return sourceCause
 	}
