@@ -194,13 +194,10 @@ func (s surplus) findLeaseCause() string {
 
 // findRepeatCause returns the limit under which one mailbox may have copies, or "".
 func (s surplus) findRepeatCause() string {
-	if cause := s.findLeaseCause(); cause != "" {
-		return cause
-	}
 	if s.hasRollback(s.recipient.relays) || s.hasLostRelay(s.recipient.relays) {
 		return causeContactRelayLostData
 	}
-	return ""
+	return s.findLeaseCause()
 }
 
 // findSecondSetCause returns the limit under which one burst may cost two of updates, or "".
