@@ -1,0 +1,31 @@
+# The checker after delivery queries
+
+**Forwards.** 1,000 seeds checked 37 forwards, because the rule needs mail that stays unfetched for 30 minutes, and most users were online.
+
+| Change | Forwards checked in 200 seeds |
+|---|--:|
+| Half of the schedules get an offline mover, and contacts who write to the old address | 42 |
+| That mover stays away for 50 minutes, and the rule also counts mail whose forwarded copy is read first | 288 |
+
+With queries, the planted bug that forwards nothing went unnoticed by this rule: the sender found the message absent, and sent it again. The copy must now arrive by the forward's deadline.
+
+**Lists that a crash hides.** A kill between the publication of a list and its save left no event, which caused false repeats and false missed updates.
+Guessing the list from later events cannot work, since none may contain it. The client now emits `ChangeProposed` first.
+
+**Exemptions.** `contact_relay_outage_over_10m` and `reply_lost_for_over_6m` are gone: a sender asks before it repeats.
+I also deleted the rule that a sender need not use a newer address while a mailbox has the mail. Seed 66 showed that this went too far: the
+contact had only added an address. The rule now holds while that mailbox is listed.
+
+**Late losses.** The generator now lets a relay lose mail that has waited for 20 to 120 days. With 200 days, 7 of 400 seeds repeated updates: the
+mover returns after the fetched index has forgotten them. That limit has its own schedule among the known issues.
+
+**The model's seven bugs** are planted in the product, and each is caught. Three needed care:
+
+- Damage needed a new fault. It begins no epoch, so only the recheck after 14 days finds it.
+- A timer that ignores a backward step made the client loop when it was planted in every timer, so it is planted in the recheck alone.
+- The missing lookup at a recheck was masked by the recipient, who watches former relays. The schedule hides the move from that relay.
+
+The standby's query masked the older bug that ignores progress records, which now disables both.
+
+**Resends.** A restart, a power loss, an outage of 25 minutes and an election each caused no query, upload or resend for 30 open messages
+and 6 open updates. A clean shutdown with 16 users caused no resend in 1,200 deliveries.
