@@ -1,6 +1,10 @@
 package api
 
-import "example.org/vostok/internal/address"
+import (
+	"strings"
+
+	"example.org/vostok/internal/address"
+)
 
 // PathMessages takes one small mail with POST. On an open IMAP connection, that spares the relay
 // the TLS handshake and the login of an SMTP connection.
@@ -24,4 +28,18 @@ type MessageRequest struct {
 type MessageResult struct {
 	Code int    `json:"code"`
 	Text string `json:"text"`
+}
+
+// laggingLabel precedes the domains for which the queue takes no more mail of the account.
+const laggingLabel = "vostok-lagging="
+
+// FormatLaggingDomains returns the last word of the reply that defers a submission because of domains.
+func FormatLaggingDomains(domains []string) string { return laggingLabel + strings.Join(domains, ",") }
+
+// ParseLaggingDomains returns the domains in the text of such a reply, which may lack some.
+func ParseLaggingDomains(text string) []string {
+	if _, list, found := strings.Cut(text, laggingLabel); found {
+		return strings.Split(list, ",")
+	}
+	return nil
 }

@@ -46,7 +46,7 @@ func BenchmarkShortConnections(b *testing.B) {
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = workerCount, workerCount
 	requestAll := func() {
 		runWorkers(b, func(index int) error {
-			_, err := api.NewClient(transport).GetProgress(b.Context(), api.Credentials{Address: formatAddress(index), Password: password}, api.ProgressRequest{})
+			_, err := api.NewClient(transport).QueryDeliveries(b.Context(), api.Credentials{Address: formatAddress(index), Password: password}, api.DeliveryRequest{})
 			return err
 		})
 	}

@@ -78,7 +78,7 @@ func (s *Service) assertOnRetired(tx *store.Tx, current *state, next assertion, 
 	case next.phase == phaseDraining || next.Version <= current.version || isMinimal || holder.State != account.Retired:
 		return refusal
 	}
-	current.version, current.forwardedUID, current.isRetiredUnconfirmed = next.Version, 0, false
+	current.version, current.forwardedUID = next.Version, 0
 	return s.options.Accounts.Reactivate(tx, current.owner)
 }
 

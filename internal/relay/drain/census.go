@@ -42,31 +42,6 @@ func (s *Service) GetStats(ctx context.Context) (stats Stats, err error) {
 	return stats, err
 }
 
-// HasForwardedAll reports whether the relay is closing, its drains have no backlog, and their
-// targets have confirmed all chat. The queue may still hold slices. It reads two rows, and the quarantine.
-func (s *Service) HasForwardedAll() (hasForwarded bool) {
-	if s.unscannedLossCount.Load() > 0 {
-		return false
-	}
-	err := s.options.Store.ViewLocal(context.Background(), func(reader store.Reader) error {
-		closingDate, dateErr := s.options.GetClosingDate(reader)
-		unconfirmedCount, countErr := store.GetUint(reader, store.NewKey(tableUnconfirmedCount))
-		hasForwarded = !closingDate.IsZero() && unconfirmedCount == 0
-		if err := errors.Join(dateErr, countErr); err != nil || !hasForwarded {
-			return err
-		}
-		owners, err := s.options.Mailboxes.ListQuarantineOwners(reader)
-		for _, owner := range owners {
-			current, loadErr := s.loadState(reader, owner)
-			if hasForwarded = loadErr == nil && len(current.targets) == 0; !hasForwarded {
-				return loadErr
-			}
-		}
-		return err
-	})
-	return hasForwarded && err == nil
-}
-
 // Usage describes one account, for the relay's operator.
 type Usage struct {
 	Account account.Account

@@ -19,7 +19,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -45,7 +44,6 @@ const timerBatchSize = 256
 
 // Queue is the part of [queue.Queue] that the drain uses.
 type Queue interface {
-	HasUndeliveredChat(reader store.Reader, owner address.Address) (bool, error)
 	Append(tx *store.Tx, message envelope.Envelope, terms queue.Terms) (queue.Ticket, error)
 	HandleResults(kind queue.Kind, handler queue.ResultHandler)
 	GetDestination(domain string) queue.Destination
@@ -84,12 +82,7 @@ type Service struct {
 	censusLock    chan struct{}
 	census        Census
 	censusExpires time.Time
-	// unscannedLossCount counts the calls of NoteLoss whose scan has not ended.
-	unscannedLossCount atomic.Int64
-	wakeLossScan       chan struct{}
-	// claimRequests takes a function to call once claim is current.
-	claimRequests chan context.CancelFunc
-	claim         atomic.Pointer[datedClaim]
+	wakeLossScan  chan struct{}
 
 	// The remaining fields belong to the transaction that is running.
 	routes       *keytable.Cache[route] // by local part
@@ -104,7 +97,7 @@ func New(options Options) *Service {
 	s := &Service{
 		options: options, routes: keytable.NewCache[route](int(min(cmp.Or(options.MemoryBytes, maxMemoryBytes), maxMemoryBytes))),
 		retiresFrom: options.Clock.Now().Add(options.Duration / startGraceDivisor), censusLock: make(chan struct{}, 1),
-		wakeLossScan: make(chan struct{}, 1), claimRequests: make(chan context.CancelFunc),
+		wakeLossScan: make(chan struct{}, 1),
 	}
 	s.NoteLoss() // The previous run may have ended before its scan.
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
@@ -126,14 +119,13 @@ func (s *Service) Run(ctx context.Context) error {
 	var scanner sync.WaitGroup
 	defer scanner.Wait()
 	scanner.Go(func() { s.preloadRoutes(ctx); s.runLossScans(ctx) })
-	scanner.Go(func() { s.runClaimScans(ctx) })
 	return s.timers.Run(ctx)
 }
 
 // setForwarding leaves the backlog to the caller.
 func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []address.Address) error {
 	if !current.isActive() {
-		current.startedAt, current.forwardedUID, current.isRetiredUnconfirmed = s.options.Clock.Now(), 0, false
+		current.startedAt, current.forwardedUID = s.options.Clock.Now(), 0
 		current.endsAt = current.startedAt.Add(s.options.Duration)
 		s.timers.Add(tx, current.endsAt, []byte(current.owner))
 		if err := s.options.Mailboxes.SetDraining(tx, current.owner, true); err != nil {
@@ -251,11 +243,11 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 			}
 		}
 		// The result is permanent, so a target that is only restarting must count.
-		current.forwardedUID, current.isRetiredUnconfirmed = s.getForwardedUID(current, queue.OutageThreshold), current.hasUnconfirmedMail()
+		current.forwardedUID = s.getForwardedUID(current, queue.OutageThreshold)
 		if hasQuarantinedMail, err := s.options.Mailboxes.HasQuarantinedMail(tx, current.owner); err != nil {
 			return err
 		} else if hasQuarantinedMail && len(current.targets) > 0 { // It will return too late to be forwarded.
-			current.forwardedUID, current.isRetiredUnconfirmed = 0, true
+			current.forwardedUID = 0
 		}
 		tx.OnCommit(func() { crashpoint.Reach("relay.drain.after-retirement") })
 		return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner))

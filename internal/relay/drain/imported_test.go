@@ -2,6 +2,7 @@ package drain_test
 
 import (
 	"bytes"
+	"math"
 	"testing"
 	"time"
 
@@ -25,7 +26,13 @@ func TestRefusedImportedMailFailsNoDrain(t *testing.T) {
 		d.importMessage(encryptedImport)
 		d.requestDrain(firstTarget)
 		d.requireForwards(map[string]int{"": 554}, "") // It has no deduplication key.
-		d.requireForwardedAll(true)
+		d.Update(func(tx *store.Tx) error {
+			uid, err := d.drains.GetForwardedUID(tx, drainedAddress)
+			if uid != math.MaxUint32 {
+				t.Errorf("the drain has forwarded the UIDs through %d, expected all", uid)
+			}
+			return err
+		})
 	})
 }
 

@@ -117,5 +117,3 @@ func TestForwardsGrowInProportionToTheMoves(t *testing.T) {
 		}
 	})
 }
-
-func (*localQueue) HasUndeliveredChat(store.Reader, address.Address) (bool, error) { return false, nil }

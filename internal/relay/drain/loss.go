@@ -11,7 +11,6 @@ import (
 
 // NoteLoss says that a relay has lost mail, which the drains then forward again. It does not block.
 func (s *Service) NoteLoss() {
-	s.unscannedLossCount.Add(1)
 	select {
 	case s.wakeLossScan <- struct{}{}:
 	default:
@@ -26,13 +25,11 @@ func (s *Service) runLossScans(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		lossCount := s.unscannedLossCount.Load()
 		if err := s.scanForLosses(ctx); err != nil {
 			if s.NoteLoss(); ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
 				s.options.Logger.Warn("cannot check the drains for lost forwards", "error", err)
 			}
 		}
-		s.unscannedLossCount.Add(-lossCount)
 		// A peer can show any number of losses.
 		if s.options.Clock.Sleep(ctx, retryInterval) != nil {
 			return
@@ -40,7 +37,6 @@ func (s *Service) runLossScans(ctx context.Context) {
 	}
 }
 
-// scanForLosses also saves the rows of earlier versions that tableUnconfirmedCount lacks.
 func (s *Service) scanForLosses(ctx context.Context) error {
 	refusals, err := s.listSliceRefusals(ctx)
 	if err != nil {
@@ -51,7 +47,7 @@ func (s *Service) scanForLosses(ctx context.Context) error {
 	}
 	var owners []address.Address
 	err = s.scanActiveStates(ctx, func(current *state) {
-		if slices.ContainsFunc(current.targets, hasNews) || current.isCountedUnconfirmed != current.hasUnconfirmedMail() {
+		if slices.ContainsFunc(current.targets, hasNews) {
 			owners = append(owners, current.owner)
 		}
 	}, func() (bool, error) { return true, nil })

@@ -27,3 +27,9 @@ func AdoptForward(tx *store.Tx, message envelope.Envelope) (terms queue.Terms, e
 	reference := store.NewEncoder(1).PutString(current.owner.String()).PutUint(uint64(current.generation)).PutInt(0).Bytes()
 	return queue.Terms{Owner: current.owner, Origin: queue.Origin{Kind: queue.KindDrain, Reference: reference}}, writeState(tx, current)
 }
+
+// NewMigration returns the step to store format 5, which deletes a count that only claims needed.
+func NewMigration() store.Migration {
+	table := store.NewKey(tableFormat4UnconfirmedCount)
+	return store.NewRangeDeletion(5, "unconfirmed drains", table, table.End())
+}

@@ -49,31 +49,27 @@ func TestChatWithoutADeduplicationKeyIsForwardedAfterItsQuarantine(t *testing.T)
 	})
 }
 
-func (d *scriptedDrain) requireException(entry address.Address, expected bool) {
-	d.t.Helper()
-	time.Sleep(time.Hour) // An exception lasts until the next full hour.
-	if api.HasException(d.drains.GetClaim(d.t.Context()).Exceptions, entry) != expected {
-		d.t.Errorf("the claim's exception for %q is %t, expected %t", entry, !expected, expected)
-	}
-}
-
-func TestQuarantinedMailDoesNotCountAsForwarded(t *testing.T) {
-	for _, entry := range []address.Address{drainedAddress, api.FormatUpdateException(drainedAddress)} {
+// A sender whom the relay tells that mail is stored does not send it again.
+func TestQuarantinedMailCountsAsAbsentUntilItIsReleasedAndForwarded(t *testing.T) {
+	chat := envelope.Envelope{From: "author@other.test", Recipients: []address.Address{drainedAddress}, Data: []byte("text"), DeduplicationKey: []byte("text")}
+	for _, message := range []envelope.Envelope{chat, newSlices("text", drainedAddress, 1)} {
 		runScriptedDrain(t, func(d *scriptedDrain) {
-			if entry == drainedAddress {
-				d.deliverChat("text")
-			} else {
-				d.Deliver(newSlices("text", drainedAddress, 1))
+			message.DeliveryIDs = []api.DeliveryID{{1}}
+			requireAnswer := func(expected api.DeliveryStatus) {
+				d.t.Helper()
+				answers, err := d.Mailboxes.FindDeliveries(d.t.Context(), []api.DeliveryQuery{{Address: drainedAddress, IDs: message.DeliveryIDs}})
+				if err != nil || answers[0][0].Status != expected {
+					d.t.Errorf("the answers are %+v with the error %v, expected %s", answers, err, expected)
+				}
 			}
+			d.Deliver(message)
 			d.quarantineFirstMessage()
-			d.requireForwardedAll(true) // No drain needs the message yet.
 			d.requestDrain(firstTarget)
 			d.requireForwards(nil)
-			d.requireException(entry, true)
-			d.requireForwardedAll(false)
+			requireAnswer(api.DeliveryAbsent)
 			d.releaseQuarantine()
 			d.requireForwards(nil, "text")
-			d.requireException(entry, false)
+			requireAnswer(api.DeliveryStored)
 			d.requireForwardedAll(true)
 		})
 	}
@@ -87,7 +83,6 @@ func TestChatThatIsQuarantinedAtTheRetirementStaysUnforwarded(t *testing.T) {
 		time.Sleep(31 * day)
 		d.releaseQuarantine()
 		d.requireForwards(nil)
-		d.requireException(drainedAddress, true)
 		if census, err := d.drains.GetCensus(d.t.Context()); census.UnfetchedMessages != 1 {
 			d.t.Errorf("GetCensus returned %+v and %v, expected 1 unfetched message", census, err)
 		}

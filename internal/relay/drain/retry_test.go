@@ -138,10 +138,13 @@ func (d *scriptedDrain) requireForwards(codes map[string]int, expected ...string
 	}
 }
 
+// requireForwardedAll checks whether the operator is told that the targets have confirmed all mail.
 func (d *scriptedDrain) requireForwardedAll(expected bool) {
 	d.t.Helper()
-	if synctest.Wait(); d.drains.HasForwardedAll() != expected {
-		d.t.Fatalf("HasForwardedAll is %t, expected %t", !expected, expected)
+	synctest.Wait()
+	census, err := d.drains.GetCensus(d.t.Context())
+	if err != nil || (census.UnforwardedMessages+census.FailingForwards+census.UnfetchedMessages == 0) != expected {
+		d.t.Fatalf("the census is %+v with the error %v, expected all mail to be forwarded: %t", census, err, expected)
 	}
 }
 
@@ -254,7 +257,6 @@ func TestDrainOfRowVersion3Continues(t *testing.T) {
 			tx.Set(store.NewKey(store.TableDrain).AppendString(drainedAddress.Local()), row.Bytes())
 			return nil
 		})
-		d.drains.NoteLoss() // Repeats the scan of the start.
 		d.requireForwardedAll(false)
 		d.Update(func(tx *store.Tx) error {
 			return d.handlers[queue.KindDrain](tx, reference.Bytes(), []queue.Outcome{{Recipient: firstTarget, Result: envelope.NewResult(550, "scripted")}})
@@ -262,8 +264,4 @@ func TestDrainOfRowVersion3Continues(t *testing.T) {
 		d.requestDrain(firstTarget)
 		d.requireForwards(nil, "text")
 	})
-}
-
-func (*scriptedDrain) HasUndeliveredChat(store.Reader, address.Address) (bool, error) {
-	return false, nil
 }

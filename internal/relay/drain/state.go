@@ -21,7 +21,8 @@ const (
 	tableActiveCount
 	tableBacklogCount
 	tableOverrideCount
-	tableUnconfirmedCount
+	// tableFormat4UnconfirmedCount is emptied by NewMigration.
+	tableFormat4UnconfirmedCount
 )
 
 // A row of version 2 ends after the cursors of the targets, one of version 3 before their retry
@@ -57,13 +58,10 @@ type state struct {
 	// stripsIDs is api.DrainRequest.StripsIDs.
 	stripsIDs bool
 
-	// isRetiredUnconfirmed is true if a target lacked mail when the address was retired.
-	isRetiredUnconfirmed bool
-
 	// isStored is false for an address that has never had a drain.
 	isStored bool
 	// The counters include the state as it was loaded or last saved.
-	isCountedActive, isCountedBacklog, isCountedOverride, isCountedUnconfirmed bool
+	isCountedActive, isCountedBacklog, isCountedOverride bool
 }
 
 // target is one forwarding address. The messages with a UID in
@@ -126,10 +124,6 @@ func (s *state) hasMoved(holder account.Account) bool {
 
 func (s *state) hasBacklog() bool {
 	return slices.ContainsFunc(s.targets, func(entry target) bool { return entry.hasBacklog() })
-}
-
-func (s *state) hasUnconfirmedMail() bool {
-	return s.isRetiredUnconfirmed || slices.ContainsFunc(s.targets, func(entry target) bool { return entry.lacksMail() })
 }
 
 // setTargets replaces the targets. One that stays keeps its cursor, and gets a retry if it has
@@ -260,8 +254,10 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 			entry.missingChat = uidRanges{allUIDs}
 		}
 	}
+	if version == retryRowVersion {
+		_, _ = row.ReadBool(), row.ReadBool() // Whether a target lacked mail at the retirement, and now.
+	}
 	if version >= retryRowVersion {
-		result.isRetiredUnconfirmed, result.isCountedUnconfirmed = row.ReadBool(), row.ReadBool()
 		for index := range result.targets {
 			result.targets[index].retryState = decodeRetryState(row)
 		}
@@ -288,7 +284,6 @@ func writeState(tx *store.Tx, current *state) error {
 	err := errors.Join(
 		updateCount(tx, tableActiveCount, &current.isCountedActive, current.isActive()),
 		updateCount(tx, tableOverrideCount, &current.isCountedOverride, current.isOverride),
-		updateCount(tx, tableUnconfirmedCount, &current.isCountedUnconfirmed, current.hasUnconfirmedMail()),
 		updateCount(tx, tableBacklogCount, &current.isCountedBacklog, current.hasBacklog()))
 	row := store.NewEncoder(rowVersion).PutUint(uint64(current.version)).PutTime(current.endsAt).
 		PutBool(current.isCountedBacklog).PutBool(current.isOverride).PutUint(uint64(len(current.targets)))
@@ -301,7 +296,6 @@ func writeState(tx *store.Tx, current *state) error {
 		row.PutUint(uint64(entry.generation)).PutBool(entry.isReplay).PutUint(uint64(entry.pendingCount)).PutInt(entry.pendingBytes).
 			PutUint(uint64(entry.confirmedUID)).PutBool(entry.hasRefused()).PutString(entry.problem)
 	}
-	row.PutBool(current.isRetiredUnconfirmed).PutBool(current.isCountedUnconfirmed)
 	for _, entry := range current.targets {
 		entry.encodeFields(row)
 	}

@@ -65,7 +65,7 @@ func (t *Transport) deliverWithMark(ctx context.Context, host string, request *o
 	}
 	header := streamHeader{
 		domain: request.Domain, stream: request.Stream, hasBacklog: request.HasBacklog || len(messages) < len(request.Messages),
-		isPing: request.IsPing, knownEpoch: request.KnownEpoch, incarnation: computeIncarnation(t.options.Incarnation, t.options.History),
+		isPing: request.IsPing, knownEpoch: request.KnownEpoch, senderEpoch: request.SenderEpoch,
 		previous: request.Previous, settleVersion: request.SettleVersion, messageCount: len(messages),
 	}
 	if len(messages) > 0 {

@@ -26,7 +26,6 @@ import (
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/store"
-	"example.org/vostok/internal/relay/uptime"
 )
 
 const (
@@ -66,20 +65,10 @@ type ReceiverOptions struct {
 	Memory *budget.Budget
 	// Clock is the relay's expiry clock.
 	Clock *clock.Clock
-	// Incarnation is random for each start of the relay.
-	Incarnation uint64
-	// History is told when the mark of a sender shows that this relay has lost mail.
-	History *uptime.History
 	// NoteRequest is queue.Queue.NoteRequest.
-	NoteRequest func(domain string, incarnation uint64)
+	NoteRequest func(domain string, epoch api.Epoch)
 	// IsBlocked reports whether the operator refuses the mail of a domain.
 	IsBlocked func(domain string) bool
-	// HasForwardedAll reports whether the relay is closing, and its drains have
-	// forwarded all mail that it has confirmed.
-	HasForwardedAll func(context.Context) bool
-	// IsClosing reports whether the relay is closing. Only then is GetClaim called, which returns nil while it has none.
-	IsClosing func() bool
-	GetClaim  func(context.Context) *api.ForwardClaim
 }
 
 // Receiver accepts mail on the HTTPS port. It replies only once the mail is durable.
@@ -90,9 +79,6 @@ type Receiver struct {
 
 	mutex         sync.Mutex
 	requestCounts map[string]int
-	// uninformed has the senders that have not been told of HasForwardedAll since their last mail.
-	// The value is true until they have sent a probe to the closing relay, after which they read its claim.
-	uninformed map[string]bool
 }
 
 // NewReceiver returns a Receiver; see Register, ServeMXDeliv and RunNotices.
@@ -101,16 +87,10 @@ func NewReceiver(options ReceiverOptions) *Receiver {
 	if options.IsBlocked == nil {
 		options.IsBlocked = func(string) bool { return false }
 	}
-	if options.IsClosing == nil {
-		options.IsClosing = func() bool { return false }
-	}
-	if options.HasForwardedAll == nil {
-		options.HasForwardedAll = func(context.Context) bool { return false }
-	}
 	return &Receiver{
 		options: options, backlogCommits: semaphore.NewWeighted(maxBacklogCommits), queryScans: semaphore.NewWeighted(maxConcurrentScans),
 		queryRate:     ratelimit.New[string](options.Clock, queryBurst, queryPeriod),
-		requestCounts: map[string]int{}, uninformed: map[string]bool{},
+		requestCounts: map[string]int{},
 	}
 }
 
@@ -119,7 +99,6 @@ func (r *Receiver) Register(handle func(peer.Kind, peer.Handler)) {
 	for kind, serve := range map[peer.Kind]func(context.Context, peer.Request) ([]byte, error){
 		peer.KindStream:       r.handleStream,
 		peer.KindLargeMessage: r.handleLargeMessage,
-		peer.KindForwardClaim: r.handleClaimRequest,
 		peer.KindQuery:        r.handleQuery,
 	} {
 		handle(kind, func(ctx context.Context, request peer.Request) peer.Response {

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"time"
 
@@ -22,9 +21,8 @@ const (
 	tableMarks  = store.TableFederation + 1
 	markVersion = 2
 
-	// noticeInterval is how often a closing relay checks whether it has forwarded everything.
-	noticeInterval, noticeTimeout = 10 * time.Second, 15 * time.Second
-	maxConcurrentNotices          = 32
+	noticeTimeout        = 15 * time.Second
+	maxConcurrentNotices = 32
 )
 
 func buildMarkKey(sender string, stream queue.Stream) store.Key {
@@ -53,30 +51,24 @@ func decodeMark(value []byte) (reply queue.Reply, storedAt time.Time, err error)
 	return reply, storedAt, nil
 }
 
-// loadMark returns the reply to the last batch of a stream and its time, or one with the zero mark.
-func loadMark(reader store.Reader, key store.Key) (queue.Reply, time.Time, error) {
+// loadMark returns the reply to the last batch of a stream, or one with the zero mark.
+func loadMark(reader store.Reader, key store.Key) (queue.Reply, error) {
 	value, found, err := reader.Get(key)
 	if err != nil || !found {
-		return queue.Reply{}, time.Time{}, err
+		return queue.Reply{}, err
 	}
-	return decodeMark(value)
+	reply, _, err := decodeMark(value)
+	return reply, err
 }
 
-// GetLastMarkTime returns when the newest mark was stored, on the expiry clock, or zero.
-func GetLastMarkTime(reader store.Reader) (latest time.Time, err error) {
-	table := store.NewKey(tableMarks)
-	err = reader.Scan(table, table.End(), func(_, value []byte) (bool, error) {
-		_, storedAt, err := decodeMark(value)
-		if err == nil && storedAt.After(latest) {
-			latest = storedAt
-		}
-		return true, err
-	})
-	return latest, err
+// NewMigration returns the step to store format 5, which deletes the fingerprints of batches without marks.
+func NewMigration() store.Migration {
+	table := store.NewKey(store.TableFederation)
+	return store.NewRangeDeletion(5, "recent batches", table, table.End())
 }
 
-// CopyMarks copies all marks to the store that replaces that of reader. Without them, other
-// relays take it for one that has lost all their mail.
+// CopyMarks copies all marks to the store that replaces that of reader. Without them, the
+// drains of other relays forward all their mail again.
 func CopyMarks(reader store.Reader, tx *store.Tx) error {
 	table := store.NewKey(tableMarks)
 	return reader.Scan(table, table.End(), func(key, value []byte) (bool, error) {
@@ -143,22 +135,20 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 		return nil, r.newForeignDomainError()
 	}
 	var reply queue.Reply
-	var markedAt time.Time
 	var isStored bool
 	var err error
 	key := buildMarkKey(sender, received.stream)
 	if r.options.NoteRequest != nil {
-		r.options.NoteRequest(sender, received.incarnation)
+		r.options.NoteRequest(sender, received.senderEpoch)
 	}
 	if len(received.messages) == 0 {
 		if reply.Mark = received.previous; !received.isPing {
 			// The mark of a replaced leader would look like a loss, so this is no local view.
 			err = r.options.Store.View(ctx, func(reader store.Reader) (err error) {
-				reply, markedAt, err = loadMark(reader, key)
+				reply, err = loadMark(reader, key)
 				return err
 			})
 		}
-		reply.HasForwardedAll = r.options.HasForwardedAll(ctx)
 	} else {
 		class := envelope.Chat
 		if received.stream == queue.StreamUpdate {
@@ -166,7 +156,7 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 		}
 		refusals := r.checkMessages(ctx, sender, class, received.messages)
 		err = r.commitMail(ctx, class, received.hasBacklog, func(tx *store.Tx) (err error) {
-			if reply, markedAt, err = loadMark(tx, key); err != nil || reply.Mark != received.previous {
+			if reply, err = loadMark(tx, key); err != nil || reply.Mark != received.previous {
 				return err
 			}
 			reply, isStored = queue.Reply{Mark: received.getMark(), SettleVersion: received.settleVersion}, true
@@ -178,21 +168,6 @@ func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *st
 	if err != nil {
 		return nil, err
 	}
-	readsClaim := len(received.messages) == 0 && r.options.IsClosing()
-	r.mutex.Lock()
-	if len(received.messages) > 0 {
-		r.uninformed[sender] = true
-	} else if reply.HasForwardedAll {
-		delete(r.uninformed, sender)
-	} else if readsClaim && r.uninformed[sender] {
-		r.uninformed[sender] = false
-	}
-	r.mutex.Unlock()
-	// A batch that was accepted can lower the mark, if its sender was restored.
-	if r.options.History != nil && reply.Mark.Sequence < received.previous.Sequence && (len(received.messages) == 0 || reply.Mark != received.getMark()) {
-		r.options.History.ConfirmLoss(markedAt)
-	}
-	reply.Incarnation = computeIncarnation(r.options.Incarnation, r.options.History)
 	// A repeat gets no position: damage may have removed mail since, and left its mark.
 	if isStored {
 		reply.Position = r.options.Store.GetPosition()
@@ -225,71 +200,42 @@ func (r *Receiver) deliverMessages(tx *store.Tx, received *streamBatch, refusals
 	return exceptions, nil
 }
 
-// RunNotices asks the relays that have sent mail recently to read their marks: at once,
-// since this relay may have been down or restored, and, while it is closing, after their
-// mail. They also do so unasked, every few minutes. It returns nil when ctx ends.
+// RunNotices asks the relays that have sent mail recently to read their marks, since this relay may
+// have been down or restored. They also do so unasked, every few minutes. It returns nil when ctx ends.
 func (r *Receiver) RunNotices(ctx context.Context, peers peer.Caller) error {
-	recent, table := map[string]bool{}, store.NewKey(tableMarks)
+	var senders []string
+	table := store.NewKey(tableMarks)
 	err := r.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		return reader.Scan(table, table.End(), func(key, value []byte) (bool, error) {
 			_, storedAt, err := decodeMark(value)
 			if r.options.Clock.Now().Sub(storedAt) < queue.Lifetime {
-				recent[store.NewKeyDecoder(key).ReadString()] = true
+				senders = append(senders, store.NewKeyDecoder(key).ReadString())
 			}
 			return true, err
 		})
 	})
-	r.mutex.Lock()
-	maps.Copy(r.uninformed, recent)
-	r.mutex.Unlock()
 	if err != nil && ctx.Err() == nil {
 		r.options.Logger.Warn("cannot list the relays that have marks", "error", err)
 	}
-	for r.notifyUninformed(ctx, peers, true); r.options.Clock.Sleep(ctx, noticeInterval) == nil; {
-		r.mutex.Lock()
-		hasUninformed := len(r.uninformed) > 0
-		r.mutex.Unlock()
-		if hasUninformed && r.options.HasForwardedAll(ctx) {
-			r.notifyUninformed(ctx, peers, true)
-		} else if hasUninformed && r.options.IsClosing() {
-			r.notifyUninformed(ctx, peers, false)
-		}
-	}
-	return nil
-}
-
-// notifyUninformed gives up on a sender that does not answer. Its own next probe tells it.
-// Without includesAll, it leaves out those that have read the claim since their last mail.
-func (r *Receiver) notifyUninformed(ctx context.Context, peers peer.Caller, includesAll bool) {
-	r.mutex.Lock()
-	senders := slices.DeleteFunc(slices.Sorted(maps.Keys(r.uninformed)), func(sender string) bool { return !includesAll && !r.uninformed[sender] })
-	r.mutex.Unlock()
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentNotices)
-	for _, sender := range senders {
+	for _, sender := range slices.Compact(senders) {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, noticeTimeout)
 			defer cancel()
-			if response, err := peers.Call(ctx, sender, peer.KindNotice, nil); err != nil || string(response.Body) != noticeAccepted {
-				r.mutex.Lock()
-				defer r.mutex.Unlock()
-				delete(r.uninformed, sender)
-			}
+			_, _ = peers.Call(ctx, sender, peer.KindNotice, nil) // After a failure, the sender's next probe tells it.
 			return nil
 		})
 	}
 	_ = group.Wait()
+	<-ctx.Done()
+	return nil
 }
-
-// noticeAccepted is the response of a relay that will read its mark.
-const noticeAccepted = "\x01"
 
 // NewNoticeHandler returns the handler of peer.KindNotice for a relay's queue.
 func NewNoticeHandler(outgoing *queue.Queue) peer.Handler {
-	return func(_ context.Context, request peer.Request) (response peer.Response) {
-		if response.Status = peer.StatusOK; outgoing.NoteContact(request.Sender) {
-			response.Body = []byte(noticeAccepted)
-		}
-		return response
+	return func(_ context.Context, request peer.Request) peer.Response {
+		outgoing.NoteContact(request.Sender)
+		return peer.Response{Status: peer.StatusOK}
 	}
 }

@@ -4,14 +4,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.org/vostok/internal/relay/budget"
-	"example.org/vostok/internal/relay/mailbox/mailboxtest"
+	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 )
@@ -21,43 +21,27 @@ type noticeFunc func(host string)
 
 func (f noticeFunc) Call(_ context.Context, host string, _ peer.Kind, _ []byte) (peer.Response, error) {
 	f(host)
-	return peer.Response{Status: peer.StatusOK, Body: []byte(noticeAccepted)}, nil
+	return peer.Response{Status: peer.StatusOK}, nil
 }
 
-func TestSendersAreAskedToPingAfterAStartAndUntilTheyKnowThatAllIsForwarded(t *testing.T) {
+func TestEachRecentSenderIsAskedToPingOnceAfterAStart(t *testing.T) {
 	transport := startTransport(t, newScriptedServer())
 	synctest.Test(t, func(t *testing.T) {
 		f := newNativeFixture(t, transport)
-		_, err := f.sendBatch(buildSlices("text", alice))
-		requireNoError(t, err)
-		var hasForwardedAll atomic.Bool
-		var noticeCount atomic.Int64
-		restarted := f.buildReceiver()
-		restarted.options.HasForwardedAll = func(context.Context) bool { return hasForwardedAll.Load() }
-		ctx, cancel := context.WithCancel(t.Context())
-		var running sync.WaitGroup
-		defer running.Wait()
-		defer cancel()
-		running.Go(func() {
-			_ = restarted.RunNotices(ctx, noticeFunc(func(host string) {
-				if host == "local.test" {
-					noticeCount.Add(1)
-				}
-			}))
-		})
-		countNotices := func() int64 {
-			time.Sleep(2*noticeInterval + time.Second)
-			return noticeCount.Swap(0)
+		for _, message := range []envelope.Envelope{buildSlices("text", alice), buildChat("carol@local.test", "text", alice)} {
+			_, err := f.sendBatch(message)
+			requireNoError(t, err)
 		}
-		afterStart := countNotices()
-		hasForwardedAll.Store(true)
-		whileUninformed := countNotices()
-		body, err := restarted.receiveBatch(ctx, "local.test", &streamBatch{streamHeader: streamHeader{domain: mailboxtest.Domain, isPing: true}})
-		requireNoError(t, err)
-		reply, err := decodeReply(body, 0)
-		requireNoError(t, err)
-		if actual := fmt.Sprint(afterStart, whileUninformed, reply.HasForwardedAll, countNotices()); actual != "1 2 true 0" {
-			t.Errorf("the notices after the start and before the ping, its reply and the later notices are %s, expected 1 2 true 0", actual)
+		listNotified := func() (hosts []string) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			requireNoError(t, f.buildReceiver().RunNotices(ctx, noticeFunc(func(host string) { hosts = append(hosts, host) })))
+			return hosts
+		}
+		recent := listNotified()
+		time.Sleep(queue.Lifetime)
+		if later := listNotified(); !slices.Equal(recent, []string{"local.test"}) || len(later) > 0 {
+			t.Errorf("the notices went to %q, and after 30 days to %q; expected one and none", recent, later)
 		}
 	})
 }

@@ -61,8 +61,6 @@ func newRenewalFixture(t *testing.T) *renewalFixture {
 	f.transport.options.Peers = callFunc(func(ctx context.Context, kind peer.Kind, body []byte) (peer.Response, error) {
 		if f.isEarlierRelease {
 			return peer.Response{Status: peer.StatusUnsupported}, nil
-		} else if kind == peer.KindGaps {
-			return peer.Response{Status: peer.StatusOK, Body: []byte("[]")}, nil
 		}
 		return handlers[kind](ctx, peer.Request{Sender: "local.test", Length: len(body), Body: bytes.NewReader(body)}), nil
 	})

@@ -27,7 +27,7 @@ func TestBatchIsStoredOnlyAfterItsMark(t *testing.T) {
 	sendBatch := func(request queue.Batch) queue.Reply {
 		reply, err := f.transport.Deliver(t.Context(), request)
 		requireNoError(t, err)
-		reply.Incarnation, reply.MessageCount, reply.Position, reply.Epoch, reply.Lineage = 0, 0, api.Position{}, 0, nil
+		reply.MessageCount, reply.Position, reply.Epoch, reply.Lineage = 0, api.Position{}, 0, nil
 		return reply
 	}
 	expected := queue.Reply{
@@ -102,16 +102,16 @@ func TestLargeMessageIsStreamedByEveryProtocol(t *testing.T) {
 
 func TestStreamFormatIsStable(t *testing.T) {
 	request := buildBatch("b", envelope.Envelope{From: "keyupdate@a", Recipients: []address.Address{"u@b"}, DeliveryIDs: []api.DeliveryID{api.DeliveryID([]byte("12345678"))}, Data: []byte("P"), KeyPackets: [][]byte{[]byte("K")}})
-	header := streamHeader{domain: "b", stream: queue.StreamUpdate, hasBacklog: true, incarnation: 9, knownEpoch: 8, previous: queue.Ticket{Epoch: 4, Sequence: 5}, epoch: 6, settleVersion: 7, messageCount: 1}
+	header := streamHeader{domain: "b", stream: queue.StreamUpdate, hasBacklog: true, senderEpoch: 9, knownEpoch: 8, previous: queue.Ticket{Epoch: 4, Sequence: 5}, epoch: 6, settleVersion: 7, messageCount: 1}
 	_, payload, err := (&Transport{options: Options{Domain: "a"}}).encodeStreamBatch(t.Context(), &outgoing{Batch: request}, header, 0)
 	if expected := "\x04\x01b\x01\x01\x00\x09\x08\x04\x05\x06\x07\x01" + "\x01\x01\x00\x00" + "\x01\x0d\x0012345678\x01u\x01K" + "\x01P"; err != nil || string(payload.Head) != expected {
 		t.Errorf("request is %q with the error %v, expected %q", payload.Head, err, expected)
 	}
 	refusal := envelope.NewResult(550, "no")
-	response := encodeReply(queue.Reply{Mark: queue.Ticket{Epoch: 1, Sequence: 9}, SettleVersion: 2, Incarnation: 3, Position: api.Position{Epoch: 5, Sequence: 6}, Lineage: api.Lineage{{Epoch: 5}, {Epoch: 4, Sequence: 3}}, Exceptions: []queue.Exception{
+	response := encodeReply(queue.Reply{Mark: queue.Ticket{Epoch: 1, Sequence: 9}, SettleVersion: 2, Position: api.Position{Epoch: 5, Sequence: 6}, Lineage: api.Lineage{{Epoch: 5}, {Epoch: 4, Sequence: 3}}, Exceptions: []queue.Exception{
 		{Sequence: 8, Index: 1, Count: 2, Result: refusal}, {Sequence: 9, Count: 1, Result: refusal},
 	}}, 4)
-	if expected := "\x04\x01\x09\x02\x03\x00" + "\x05\x06" + "\x02\x05\x00\x04\x03" + "\x02" + "\x08\x01\x02\xa6\x04\x02no" + "\x01\x00\x01\x00"; string(response) != expected {
+	if expected := "\x04\x01\x09\x02" + "\x05\x06" + "\x02\x05\x00\x04\x03" + "\x02" + "\x08\x01\x02\xa6\x04\x02no" + "\x01\x00\x01\x00"; string(response) != expected {
 		t.Errorf("response is %q, expected %q", response, expected)
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
-	"example.org/vostok/internal/relay/uptime"
 )
 
 const (
@@ -76,9 +75,6 @@ type Options struct {
 	// HTTP returns responses that are already in memory.
 	HTTP   http.RoundTripper
 	Signer *mailauth.Signer
-	// Incarnation and History are those of the relay's Receiver.
-	Incarnation uint64
-	History     *uptime.History
 }
 
 // Transport implements queue.Transport. It is safe for concurrent use. One call
@@ -133,18 +129,7 @@ func (t *Transport) Deliver(ctx context.Context, batch queue.Batch) (reply queue
 	if err == nil {
 		reply, err = t.deliverByRoute(ctx, request)
 	}
-	if reply.HasMark && len(batch.Messages) == 0 {
-		var claimErr error
-		if reply.Claim, claimErr = t.fetchClaim(ctx, batch); claimErr != nil {
-			reply.HasForwardedAll = false // Its exceptions are unknown. The next probe asks again.
-		}
-	}
 	switch {
-	case reply.HasMark && reply.Incarnation != batch.GapsIncarnation:
-		if reply.Gaps, err = t.fetchGaps(ctx, batch.Domain); err != nil {
-			return queue.Reply{}, err
-		}
-		return reply, nil
 	case reply.HasMark:
 		return reply, nil
 	case err != nil && request.body != nil && isDamage(request.body.err):

@@ -35,9 +35,8 @@ type streamHeader struct {
 	domain             string
 	stream             queue.Stream
 	hasBacklog, isPing bool
-	incarnation        uint64
-	// knownEpoch is as in queue.Batch.
-	knownEpoch api.Epoch
+	// senderEpoch and knownEpoch are as in queue.Batch.
+	senderEpoch, knownEpoch api.Epoch
 	// previous is the mark that the batch follows, and epoch that of its last message.
 	previous             queue.Ticket
 	epoch, settleVersion uint64
@@ -46,7 +45,7 @@ type streamHeader struct {
 
 func (h streamHeader) encode(sizeHint int) *store.Encoder {
 	return store.NewEncoder(streamVersion).MoveTo(peer.TakeBuffer(sizeHint + len(h.domain) + 64)).PutString(h.domain).PutUint(uint64(h.stream)).
-		PutBool(h.hasBacklog).PutBool(h.isPing).PutUint(h.incarnation).PutUint(uint64(h.knownEpoch)).
+		PutBool(h.hasBacklog).PutBool(h.isPing).PutUint(uint64(h.senderEpoch)).PutUint(uint64(h.knownEpoch)).
 		PutUint(h.previous.Epoch).PutUint(h.previous.Sequence).PutUint(h.epoch).PutUint(h.settleVersion).PutUint(uint64(h.messageCount))
 }
 
@@ -74,7 +73,8 @@ func (b *streamBatch) getMark() queue.Ticket {
 func decodeStreamBatch(body []byte) (*streamBatch, error) {
 	fields := store.NewDecoder(body, streamVersion)
 	b := &streamBatch{streamHeader: streamHeader{
-		fields.ReadString(), queue.Stream(min(fields.ReadUint(), uint64(queue.StreamCount))), fields.ReadBool(), fields.ReadBool(), fields.ReadUint(), api.Epoch(fields.ReadUint()),
+		fields.ReadString(), queue.Stream(min(fields.ReadUint(), uint64(queue.StreamCount))), fields.ReadBool(), fields.ReadBool(),
+		api.Epoch(fields.ReadUint()), api.Epoch(fields.ReadUint()),
 		queue.Ticket{Epoch: fields.ReadUint(), Sequence: fields.ReadUint()}, fields.ReadUint(), fields.ReadUint(), fields.ReadCount(),
 	}}
 	if b.messageCount > queue.MaxBatchRecipients || len(b.domain) > address.MaxLength || b.stream == queue.StreamCount {
@@ -142,8 +142,7 @@ func decodeStreamBatch(body []byte) (*streamBatch, error) {
 
 // encodeReply returns the body of a response.
 func encodeReply(reply queue.Reply, knownEpoch api.Epoch) []byte {
-	fields := store.NewEncoder(streamVersion).PutUint(reply.Mark.Epoch).PutUint(reply.Mark.Sequence).PutUint(reply.SettleVersion).
-		PutUint(reply.Incarnation).PutBool(reply.HasForwardedAll)
+	fields := store.NewEncoder(streamVersion).PutUint(reply.Mark.Epoch).PutUint(reply.Mark.Sequence).PutUint(reply.SettleVersion)
 	return putExceptions(putLineage(putPosition(fields, reply.Position), reply.Lineage, knownEpoch), reply.Exceptions).Bytes()
 }
 
@@ -151,7 +150,7 @@ func decodeReply(body []byte, knownEpoch api.Epoch) (reply queue.Reply, err erro
 	fields := store.NewDecoder(body, streamVersion)
 	reply = queue.Reply{
 		HasMark: true, Mark: queue.Ticket{Epoch: fields.ReadUint(), Sequence: fields.ReadUint()}, SettleVersion: fields.ReadUint(),
-		Incarnation: fields.ReadUint(), HasForwardedAll: fields.ReadBool(), Position: readPosition(fields), Lineage: readLineage(fields), Epoch: knownEpoch,
+		Position: readPosition(fields), Lineage: readLineage(fields), Epoch: knownEpoch,
 	}
 	if reply.Lineage != nil {
 		reply.Epoch = reply.Lineage.GetEpoch()

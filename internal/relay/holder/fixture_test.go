@@ -144,7 +144,7 @@ func (f *fixture) Deliver(ctx context.Context, batch queue.Batch) (queue.Reply, 
 	if f.isDown != nil && f.isDown(batch.Domain) {
 		return queue.Reply{}, errors.New("connection refused")
 	}
-	reply := queue.Reply{HasMark: true, MessageCount: len(batch.Messages), Incarnation: 1, Position: api.Position{Epoch: f.epoch, Sequence: uint64(f.batchCount + 1)}}
+	reply := queue.Reply{HasMark: true, MessageCount: len(batch.Messages), Position: api.Position{Epoch: f.epoch, Sequence: uint64(f.batchCount + 1)}}
 	if batch.Stream != queue.StreamUpdate {
 		return reply, nil
 	}

@@ -68,6 +68,7 @@ func TestInvalidRequestsNameTheCause(t *testing.T) {
 		{owner, "PUT", api.PathUploads, "{", api.CodeInvalidRequest, "unexpected end"},
 		{owner, "PUT", api.PathUploads, "{}", api.CodeInvalidRequest, "version is missing"},
 		{owner, "PUT", api.PathUploads, `{"hold":-1}`, api.CodeInvalidRequest, "out of range"},
+		{owner, "POST", api.PathPrefix + "/progress", "{}", api.CodeInvalidRequest, "upgrade"},
 		{owner, "PUT", api.PathPrefix + "/announcements/announcement", "{}", api.CodeInvalidRequest, "upgrade"},
 	} {
 		refusal := sendRequest(t, transport, test.login, test.method, test.path, test.body)

@@ -31,7 +31,7 @@ func (f fixture) recordRelayRun() {
 	ctx, cancel := context.WithCancel(f.t.Context())
 	stopped := make(chan error)
 	go func() {
-		stopped <- uptime.Run(ctx, f.Store, uptime.NewHistory(f.Clock, uptime.Reading{}, uptime.Startup{}), nil)
+		stopped <- uptime.Run(ctx, f.Store, f.Clock, uptime.Resume(f.Clock, uptime.Reading{}), nil)
 	}()
 	for reading := (uptime.Reading{}); reading.Time.IsZero(); time.Sleep(time.Millisecond) {
 		f.View(func(reader store.Reader) (err error) { reading, err = uptime.Load(reader); return err })

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -61,15 +60,6 @@ func (s *Service) listQuarantined(reader store.Reader, prefix store.Key) (messag
 func (s *Service) HasQuarantinedMail(reader store.Reader, owner address.Address) (bool, error) {
 	messages, err := s.listQuarantined(reader, buildOwnerKey(tableQuarantine, owner))
 	return len(messages) > 0, err
-}
-
-// ListQuarantineOwners returns the addresses for which HasQuarantinedMail is true.
-func (s *Service) ListQuarantineOwners(reader store.Reader) (owners []address.Address, err error) {
-	messages, err := s.listQuarantined(reader, store.NewKey(tableQuarantine))
-	for _, message := range messages {
-		owners = append(owners, message.owner)
-	}
-	return slices.Compact(owners), err
 }
 
 // runQuarantine reads the quarantined messages with a backoff, until ctx ends.

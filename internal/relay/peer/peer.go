@@ -45,8 +45,6 @@ type Kind byte
 const (
 	KindRecords      Kind = 3
 	KindNotice       Kind = 6
-	KindGaps         Kind = 7
-	KindForwardClaim Kind = 8
 	KindQuery        Kind = 9
 	KindStream       Kind = 10
 	KindLargeMessage Kind = 11

@@ -169,9 +169,6 @@ func (q *Queue) deliverAtOnce(tx *store.Tx, e *entry, message envelope.Envelope)
 	if err != nil {
 		return err
 	}
-	if e.terms.IsTracked {
-		saveLocalDeliveryTime(tx, e.createdAt)
-	}
 	return q.recordResults(tx, e, message, results, e.createdAt)
 }
 
@@ -204,7 +201,7 @@ func (q *Queue) admit(tx *store.Tx, charged account, sections []section) error {
 	for _, each := range sections {
 		// Any full mailbox causes deferred rows, so those count only once half of the excess is used.
 		if d := q.destinations[string(each.domain)]; d != nil && (!d.downAt.IsZero() || d.streams[charged.kind].hasRows() ||
-			d.streams[charged.kind].rows.deferred.recipients > 0 && usage > limits.ownerBytes*3/2) {
+			d.streams[charged.kind].rows.deferredCount > 0 && usage > limits.ownerBytes*3/2) {
 			lagging = append(lagging, d.domain)
 		}
 	}

@@ -44,19 +44,15 @@ type attempt struct {
 	stream    *stream
 	domain    string
 	startedAt time.Time
-	// start is the position when the attempt began, and cursors are those of all
-	// streams of the destination.
-	start   position
-	cursors [StreamCount]uint64
+	// start is the position when the attempt began.
+	start position
 
 	// sections are the first pending sections. areRows says that they are from tableBacklog.
 	sections            []*section
 	areRows, hasBacklog bool
 	memory              *budget.Reservation
-	// isKnownDomain, isPing, gapsIncarnation and claimID are as in Batch.
+	// isKnownDomain, isPing and knownEpoch are as in Batch.
 	isKnownDomain, isPing bool
-	gapsIncarnation       uint64
-	claimID               int64
 	knownEpoch            api.Epoch
 }
 
@@ -92,13 +88,9 @@ func (a *attempt) run(ctx context.Context) error {
 	q, s := a.queue, a.stream
 	q.mutex.Lock()
 	a.start = s.position
-	for kind := range a.cursors {
-		a.cursors[kind] = s.destination.streams[kind].cursor
-	}
 	d := s.destination
 	a.isKnownDomain = !d.getDeliveredAt().IsZero() && (d.downAt.IsZero() || a.startedAt.Sub(d.downAt) < dnsOutageLimit)
-	a.isPing, a.gapsIncarnation, a.claimID = s.needsPing && !s.needsProbe && !s.hasPending(), d.gapsIncarnation, q.claims[a.domain].ID
-	a.knownEpoch = d.lineage.GetEpoch()
+	a.isPing, a.knownEpoch = s.needsPing && !s.needsProbe && !s.hasPending(), d.lineage.GetEpoch()
 	recovered, needsProbe, isBlocked, refuseThrough := s.recovered, s.needsProbe || a.isPing, q.isBlockedLocked(a.domain), s.refuseThrough
 	// Mail that is sent into a known outage would have an unknown outcome.
 	isPurged, needsProbe := s.isBeingPurged(), needsProbe || !d.isConnected && !d.downAt.IsZero()
@@ -259,7 +251,8 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 	}
 	reply, err := q.options.Transport.Deliver(ctx, Batch{
 		Domain: a.domain, Stream: s.kind, Messages: messages, Previous: a.start.mark, SettleVersion: a.start.settleVersion,
-		HasBacklog: a.hasBacklog, IsKnownDomain: a.isKnownDomain, IsPing: a.isPing, KnownEpoch: a.knownEpoch, GapsIncarnation: a.gapsIncarnation, ClaimID: a.claimID, Memory: a.memory,
+		HasBacklog: a.hasBacklog, IsKnownDomain: a.isKnownDomain, IsPing: a.isPing,
+		KnownEpoch: a.knownEpoch, SenderEpoch: q.options.Store.GetLineage().GetEpoch(), Memory: a.memory,
 	})
 	if a.memory.Release(); err == nil && reply.MessageCount == 0 && len(messages) > 0 {
 		err = errors.New("the reply has no result")
@@ -268,8 +261,6 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 		err = destinationError{err}
 	} else if a.noteAnswer(reply, len(messages) == 0); reply.IsForeign {
 		err = a.dropMark(ctx)
-	} else if reply.Claim != nil || reply.HasMark && reply.Incarnation != a.gapsIncarnation {
-		a.saveClaim(ctx)
 	}
 	s.adaptBatchLimit(len(messages), err)
 	if reply.MessageCount > 0 {
@@ -286,8 +277,7 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 		}
 		// No mark can tell later what was delivered, so the cursor is saved at once.
 		return errors.Join(err, a.settle(ctx, settlement{
-			sections: sent, exceptions: reply.Exceptions, through: getLastSequence(sent), isAccepted: !reply.IsUnknownDomain,
-			isHandover: true, isUnmarked: !reply.IsUnknownDomain && s.kind != StreamUpdate,
+			sections: sent, exceptions: reply.Exceptions, through: getLastSequence(sent), isAccepted: !reply.IsUnknownDomain, isHandover: true,
 		}))
 	case err != nil || !reply.HasMark || reply.Mark == a.start.mark && len(messages) == 0:
 		return err
@@ -334,27 +324,15 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
 	if s.isMarkConfirmed = s.isMarkConfirmed || reply.HasMark && !a.isPing && reply.Mark == s.mark; isProbe && !s.hasPending() {
 		s.failureCount = 0
 	}
-	// A restored relay has forwarded only what it kept, and the other marks have yet to show what that is.
-	hasKeptMail := reply.Mark == a.start.mark && (reply.Incarnation == d.incarnation || a.cursors == [StreamCount]uint64{})
-	if hasKeptMail && reply.Claim != nil {
-		a.noteClaim(*reply.Claim, now)
-	}
 	for kind := range d.streams {
-		other := &d.streams[kind]
-		other.stallAt = time.Time{}
-		if hasKeptMail && reply.HasForwardedAll && a.cursors[kind] > 0 {
-			other.forwardedThrough, other.forwardedAt = a.cursors[kind], q.convertToWallTime(a.startedAt)
-			d.forwardedAt = other.forwardedAt
-			q.markDirty(other)
-		}
+		d.streams[kind].stallAt = time.Time{}
 	}
 	if reply.HasMark {
 		needsProbe := s.needsProbe
-		if d.setIncarnation(reply.Incarnation); !a.isPing { // The reply has the mark of s.
+		if d.setEpoch(reply.Epoch); !a.isPing { // The reply has the mark of s.
 			s.needsProbe = needsProbe
 		}
 	}
-	d.noteGaps(reply, a.gapsIncarnation, now)
 	d.noteLineage(reply, now)
 }
 
@@ -364,7 +342,7 @@ func (a *attempt) confirm(ctx context.Context, sections []*section, reply *Reply
 	q, s := a.queue, a.stream
 	setMark := func(p *position) { p.mark, p.markSequence = mark, mark.Sequence }
 	if a.areRows || len(reply.Exceptions) > 0 || slices.ContainsFunc(sections, func(each *section) bool {
-		// After a crash, a section whose lease has ended is not sent again. Only its stored mark shows a loss then.
+		// After a crash, a section whose lease has ended is not sent again, and its holder needs its position.
 		return each.entry.terms.IsTracked && (each.entry.isRetry() || !each.entry.terms.NotAfter.IsZero())
 	}) {
 		return a.settle(ctx, settlement{sections: sections, exceptions: reply.Exceptions, through: mark.Sequence, isAccepted: true, position: reply.Position, change: setMark})

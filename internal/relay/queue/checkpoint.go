@@ -172,10 +172,10 @@ func (q *Queue) writeCheckpoint(tx *store.Tx) error {
 				row.position = saved.position
 			}
 			for _, added := range saved.added {
-				if row.rows.lastSequence = added.Ticket.Sequence; row.rows.backlog.recipients == 0 {
+				if row.rows.lastSequence = added.Ticket.Sequence; row.rows.backlogCount == 0 {
 					row.rows.firstSequence, row.rows.firstQueuedAt = added.Ticket.Sequence, added.queuedAt
 				}
-				row.rows.backlog.addSection(&added.sections[0], 1)
+				row.rows.backlogCount += added.sections[0].count
 			}
 			return nil
 		})

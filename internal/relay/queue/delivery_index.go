@@ -23,8 +23,8 @@ const (
 	recentLifetime = time.Minute
 	// maxRecentGrowth is the number of deliveries after which the older of them are dropped early.
 	maxRecentGrowth = 1 << 16
-	// handoverLifetime is how long a handover is kept, and resultLifetime how long any other row.
-	handoverLifetime, resultLifetime = 26 * 7 * 24 * time.Hour, Lifetime + 7*24*time.Hour
+	// handoverLifetime is how long a handover is kept. Any other row lasts for receiptLifetime.
+	handoverLifetime = 26 * 7 * 24 * time.Hour
 	// maxReasonBytes bounds the text that a destination can make the relay store.
 	maxReasonBytes = 200
 )
@@ -286,7 +286,7 @@ func (q *Queue) deleteExpiredDeliveries(ctx context.Context) error {
 	return q.deleteRowsIf(ctx, tableDeliveries, func(value []byte) bool {
 		row, _ := decodeDeliveryRow(value) // An invalid row has the zero time.
 		age := now.Sub(row.savedAt)
-		return age > handoverLifetime || age > resultLifetime && row.result.Status != envelope.Delivered
+		return age > handoverLifetime || age > receiptLifetime && row.result.Status != envelope.Delivered
 	})
 }
 

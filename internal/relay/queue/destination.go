@@ -27,25 +27,16 @@ type destination struct {
 	// isConnected is true if the latest attempt got a result, which it can during an outage; see
 	// markDownWithResults. hasAnswered is true if a server has answered any.
 	isConnected, hasAnswered bool
-	// isForeign is Reply.IsForeign of the latest answer.
-	isForeign bool
 	// wasReportedClosed is true from when GetDestination has shown an outage or a backlog until its end.
 	wasReportedClosed bool
-	// forwardedAt is the latest one of streams.
-	forwardedAt time.Time
-	incarnation uint64
+	// epoch is the last one that it has shown in an answer or a request.
+	epoch api.Epoch
 	// lineage is nil unless the latest answer was from a relay that answers queries.
 	lineage api.Lineage
 	// observedAt is when that answer came or an attempt failed, or zero if the state may have changed since.
 	observedAt time.Time
 	// observed, unless nil, is closed at the next of these.
 	observed chan struct{}
-	// gaps are those of gapsIncarnation, with their ages at gapsReadAt.
-	gaps            []api.Gap
-	gapsIncarnation uint64
-	gapsReadAt      time.Time
-	// connectedAt is the last time at which it ran and had no further gap.
-	connectedAt time.Time
 	// downAt and downSince are the start of the current outage, on both clocks.
 	downAt, downSince time.Time
 	// savedDownSince is the value in tableOutages, or zero.
@@ -82,7 +73,8 @@ type stream struct {
 
 	sections     []*section
 	sectionBytes int
-	inWindow     tally
+	// windowCount is the number of recipients in sections.
+	windowCount int
 	// droppedCount counts the sections that have left sections.
 	droppedCount uint64
 	// appendedThrough is the last sequence that has had a section for the stream, and takenThrough
@@ -122,12 +114,12 @@ type stream struct {
 
 // The methods of stream and destination require Queue.mutex.
 
-func (s *stream) hasRows() bool { return s.rows.backlog.recipients > 0 }
+func (s *stream) hasRows() bool { return s.rows.backlogCount > 0 }
 
 func (s *stream) hasPending() bool { return len(s.sections) > 0 || s.hasRows() }
 
 func (s *stream) hasFullBatch() bool {
-	return s.hasRows() || s.sectionBytes >= streamLimits[s.kind].batchBytes || s.inWindow.recipients >= MaxBatchRecipients
+	return s.hasRows() || s.sectionBytes >= streamLimits[s.kind].batchBytes || s.windowCount >= MaxBatchRecipients
 }
 
 // getOldestQueuedAt returns when the first pending section was queued, or zero.
@@ -155,12 +147,12 @@ func (d *destination) getDeliveredAt() (latest time.Time) {
 	return latest
 }
 
-// setIncarnation has each stream read its mark if the destination may have been restored.
-func (d *destination) setIncarnation(incarnation uint64) {
-	for kind := 0; kind < len(d.streams) && incarnation != d.incarnation; kind++ {
+// setEpoch has each stream read its mark if the destination may have been restored.
+func (d *destination) setEpoch(epoch api.Epoch) {
+	for kind := 0; kind < len(d.streams) && epoch != d.epoch; kind++ {
 		d.streams[kind].needsProbe = d.streams[kind].needsProbe || !d.streams[kind].mark.IsZero()
 	}
-	d.incarnation = incarnation
+	d.epoch = epoch
 }
 
 // isMonitored reports whether anyone depends on knowing that the destination is up.
@@ -172,7 +164,7 @@ func (d *destination) isMonitored(now time.Time) bool {
 func (q *Queue) isIdle(d *destination) bool {
 	for kind := range d.streams {
 		s, items := &d.streams[kind], q.windows[kind].items
-		if s.isRunning || s.hasRows() || len(items) > 0 && s.appendedThrough >= items[0].sequence || s.rows.deferred.recipients > 0 || len(s.unreported) > 0 {
+		if s.isRunning || s.hasRows() || len(items) > 0 && s.appendedThrough >= items[0].sequence || s.rows.deferredCount > 0 || len(s.unreported) > 0 {
 			return false
 		}
 	}
@@ -188,7 +180,7 @@ func (q *Queue) ensureDestination(domain string) *destination {
 			d.streams[kind].destination, d.streams[kind].kind = d, kind
 		}
 		if q.destinations[domain] = d; len(q.destinations) == maxDestinations {
-			signalWake(q.wakeReceipts)
+			signalWake(q.wakeCleanUp)
 		}
 	}
 	return d
@@ -210,8 +202,8 @@ func (q *Queue) GetDestination(domain string) Destination {
 	if d == nil {
 		return state
 	}
-	state.IsConnected, state.DownSince, state.ForwardedAllAt = state.IsConnected || d.isConnected && d.downAt.IsZero(), d.downSince, d.forwardedAt
-	state.HasBacklog, state.IsForeign = d.hasBacklog(q.options.ExpiryClock.Now()), state.IsConnected && d.isForeign
+	state.IsConnected, state.DownSince = state.IsConnected || d.isConnected && d.downAt.IsZero(), d.downSince
+	state.HasBacklog = d.hasBacklog(q.options.ExpiryClock.Now())
 	if !d.downAt.IsZero() {
 		state.DownFor = q.options.ExpiryClock.Now().Sub(d.downAt)
 	}
@@ -243,7 +235,7 @@ func (q *Queue) Probe(domains ...string) {
 
 // NoteRequest says that a relay has sent a batch. That shows as much as the reply to a
 // ping, so of two idle relays only one sends those.
-func (q *Queue) NoteRequest(domain string, incarnation uint64) {
+func (q *Queue) NoteRequest(domain string, epoch api.Epoch) {
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -257,46 +249,39 @@ func (q *Queue) NoteRequest(domain string, incarnation uint64) {
 	if d == nil || !d.downAt.IsZero() {
 		return // Only an answer ends an outage, which may be one-way.
 	}
-	// Only the reply to a ping renews forwardedAt and a claim, which must follow the moves of a closing relay's users.
-	if d.isConnected = true; d.forwardedAt.IsZero() && q.claims[domain].takenAt.IsZero() {
+	if d.isConnected = true; d.observed == nil { // Nobody waits for a probe.
 		d.pingAt = now.Add(pingInterval + pingInterval/8)
 	}
-	if incarnation != d.incarnation {
-		d.setIncarnation(incarnation)
+	if epoch != d.epoch {
+		d.setEpoch(epoch)
 		d.observedAt = time.Time{}
 		q.schedule(d, now)
 	} else if d.lineage != nil && !d.observedAt.IsZero() {
 		d.observedAt = now
 	}
-	d.noteConnection(now)
 }
 
-// NoteContact says that domain has asked to be checked, because it has started or has
-// forwarded all its mail. Its streams stop waiting for their backoff. It reports whether
-// a probe follows.
-func (q *Queue) NoteContact(domain string) bool {
+// NoteContact says that domain has asked to be checked, because it has started. Its streams stop
+// waiting for their backoff.
+func (q *Queue) NoteContact(domain string) {
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	d := q.destinations[domain]
 	if d == nil || q.isBlockedLocked(domain) {
-		return false
+		return
 	}
 	// A peer can cause one round of attempts per second.
 	if now.Sub(d.contactedAt) >= time.Second {
 		d.contactedAt, d.observedAt, d.streams[StreamChat].needsPing = now, time.Time{}, true
 		q.resumeStreams(d, now)
 	}
-	return d.isMonitored(now)
 }
 
 // Stats is a summary of the queue.
 type Stats struct {
 	// PendingDeliveries counts the recipients without a final result.
 	PendingDeliveries int `json:"pending_deliveries"`
-	// PendingForwards counts those of them whose message is a slice that a drain has forwarded,
-	// and the quarantined slices.
-	PendingForwards int `json:"pending_forwards"`
 	// QuarantinedMessages counts the unreadable entries, whose recipients are unknown.
 	QuarantinedMessages int `json:"quarantined_messages"`
 	// OldestAge is the greatest OldestAge of Destinations.
@@ -325,20 +310,13 @@ func (q *Queue) Stats() Stats {
 	var stats Stats
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
-	for _, isForwarded := range q.quarantined {
-		if stats.QuarantinedMessages++; isForwarded {
-			stats.PendingForwards++
-		}
-	}
+	stats.QuarantinedMessages = q.quarantinedCount
 	for _, d := range q.destinations {
 		current := DestinationStats{Domain: d.domain, LastError: cmp.Or(d.lastError, d.lastDeferral), FailingSince: d.downSince}
 		for kind := range d.streams {
 			s := &d.streams[kind]
-			for _, counted := range [...]tally{s.inWindow, s.rows.backlog, s.rows.deferred} {
-				current.PendingDeliveries += counted.recipients
-				stats.PendingForwards += counted.forwards
-			}
-			if current.DeferredDeliveries += s.rows.deferred.recipients; s.hasPending() {
+			current.PendingDeliveries += s.windowCount + s.rows.backlogCount + s.rows.deferredCount
+			if current.DeferredDeliveries += s.rows.deferredCount; s.hasPending() {
 				current.OldestAge = max(current.OldestAge, now.Sub(s.getOldestQueuedAt()))
 			}
 		}

@@ -49,10 +49,10 @@ func (d remoteDisk) clone() remoteDisk { return remoteDisk{d.replies, maps.Clone
 // remote is a model of a destination.
 type remote struct {
 	remoteDisk
-	incarnation                                                   uint64
-	isDead, isSilent, losesReplies, lacksMarks, isUnknown, isDone bool
-	isForeign                                                     bool
-	batchCount, probeCount                                        int
+	epoch                                                 api.Epoch
+	isDead, isSilent, losesReplies, lacksMarks, isUnknown bool
+	isForeign                                             bool
+	batchCount, probeCount                                int
 }
 
 // fixture is a Queue on a store in memory, in virtual time. It is the queue's Transport,
@@ -177,7 +177,7 @@ func (f *fixture) modify(function func()) {
 func (f *fixture) useRemote(domain string, use func(*remote)) {
 	f.modify(func() {
 		if f.remotes[domain] == nil {
-			f.remotes[domain] = &remote{remoteDisk: remoteDisk{copyCounts: map[string]int{}}, incarnation: 1}
+			f.remotes[domain] = &remote{remoteDisk: remoteDisk{copyCounts: map[string]int{}}, epoch: 1}
 		}
 		use(f.remotes[domain])
 	})
@@ -233,7 +233,7 @@ func (f *fixture) receiveBatch(r *remote, batch Batch, texts []string) Reply {
 		if r.lacksMarks || r.isUnknown {
 			return reply
 		}
-		position = api.Position{Epoch: api.Epoch(r.incarnation), Sequence: uint64(r.batchCount)}
+		position = api.Position{Epoch: r.epoch, Sequence: uint64(r.batchCount)}
 		*stored = Reply{Mark: batch.Messages[len(batch.Messages)-1].Ticket, SettleVersion: batch.SettleVersion, Exceptions: reply.Exceptions}
 	}
 	reply := *stored
@@ -241,9 +241,8 @@ func (f *fixture) receiveBatch(r *remote, batch Batch, texts []string) Reply {
 		reply = Reply{Mark: batch.Previous}
 	}
 	reply.HasMark, reply.IsUnknownDomain, reply.MessageCount = !r.lacksMarks && !r.isUnknown, r.isUnknown, len(batch.Messages)
-	reply.Incarnation, reply.HasForwardedAll = r.incarnation, r.isDone && len(batch.Messages) == 0
 	if reply.HasMark {
-		if reply.Position, reply.Epoch = position, api.Epoch(r.incarnation); reply.Epoch != batch.KnownEpoch {
+		if reply.Position, reply.Epoch = position, r.epoch; reply.Epoch != batch.KnownEpoch {
 			reply.Lineage = api.Lineage{{Epoch: reply.Epoch}}
 		}
 	}
@@ -316,6 +315,23 @@ func (f *fixture) tryGetProgress(ticket Ticket) (progress Progress, err error) {
 	})
 }
 
+// listLost returns the domains whose marks have shown the loss of a tracked message.
+func (f *fixture) listLost(ticket Ticket) (domains []string) {
+	f.requireNoError(f.store.View(context.Background(), func(reader store.Reader) error {
+		message, err := loadTrackedMessage(reader, buildReceiptKey(sender, ticket.Sequence))
+		skipped, _ := message.listExceptions(&Progress{})
+		f.queue.mutex.Lock()
+		defer f.queue.mutex.Unlock()
+		message.visitDomains(ticket.Sequence, func(domain string, lastSequence uint64) {
+			if d := f.queue.destinations[domain]; d != nil && !skipped[domain] && d.streams[message.kind].hasLost(ticket.Sequence, message.getLastSequence(domain, lastSequence)) {
+				domains = append(domains, domain)
+			}
+		})
+		return err
+	}))
+	return domains
+}
+
 // requireProgress compares the pending, skipped, lost and down domains and the exceptions.
 func (f *fixture) requireProgress(ticket Ticket, expected string) {
 	f.t.Helper()
@@ -325,13 +341,15 @@ func (f *fixture) requireProgress(ticket Ticket, expected string) {
 	for recipient, result := range progress.Exceptions {
 		exceptions = append(exceptions, fmt.Sprint(recipient, ":", result.Code))
 	}
+	down := slices.DeleteFunc(slices.Concat(progress.Pending, progress.Skipped, slices.Collect(maps.Keys(progress.Positions))), func(domain string) bool {
+		return f.queue.GetDestination(domain).DownSince.IsZero()
+	})
 	actual := ""
 	for _, list := range []struct {
 		name  string
 		items []string
 	}{
-		{"pending", progress.Pending}, {"skipped", progress.Skipped}, {"lost", progress.Lost}, {"down", slices.Collect(maps.Keys(progress.Down))},
-		{"forwarded", slices.Collect(maps.Keys(progress.Forwarded))}, {"exceptions", exceptions},
+		{"pending", progress.Pending}, {"skipped", progress.Skipped}, {"lost", f.listLost(ticket)}, {"down", down}, {"exceptions", exceptions},
 	} {
 		if len(list.items) > 0 {
 			actual += fmt.Sprint(list.name, slices.Sorted(slices.Values(list.items)))
@@ -390,7 +408,7 @@ func (f *fixture) requireEmpty() {
 	stats, rowCount := f.queue.Stats(), f.countRows(tableLog, tableBacklog, tableRetry, tableUsage)
 	f.queue.mutex.Lock()
 	defer f.queue.mutex.Unlock()
-	if stats.PendingDeliveries+stats.PendingForwards+stats.QuarantinedMessages+rowCount+len(f.queue.windowUsage) != 0 || f.memory.GetStats().Held != 0 {
+	if stats.PendingDeliveries+stats.QuarantinedMessages+rowCount+len(f.queue.windowUsage) != 0 || f.memory.GetStats().Held != 0 {
 		f.t.Fatalf("the queue has %+v, %d rows, the charges %v and %d reserved bytes", stats, rowCount, f.queue.windowUsage, f.memory.GetStats().Held)
 	}
 }

@@ -97,8 +97,8 @@ func isDamage(err error) bool {
 	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, store.ErrBlobNotFound)
 }
 
-// dropDamaged removes entries from the log, with their receipts. Their owners then get ErrUnknownTicket,
-// and send again. Only a holder is certain to ask, so all other entries are quarantined.
+// dropDamaged removes entries from the log, with their receipts. A holder then gets ErrUnknownTicket,
+// and sends again. All other entries are quarantined.
 func (q *Queue) dropDamaged(ctx context.Context, entries []*entry) error {
 	q.options.Logger.Error("queued messages are damaged on disk", "count", len(entries))
 	return q.options.Store.Update(ctx, func(tx *store.Tx) (err error) {

@@ -15,14 +15,6 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-func (f *fixture) listAffected() (tickets []Ticket) {
-	f.requireNoError(f.store.Update(f.t.(*testing.T).Context(), func(tx *store.Tx) (err error) {
-		tickets, err = f.queue.ListAffected(tx, sender)
-		return err
-	}))
-	return tickets
-}
-
 func TestMarkCompletesDeliveriesAfterACrashAndTheEndOfTheLease(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.useRemote(two, func(r *remote) { r.isDead, f.replyCodes[bob] = true, 550 })
@@ -76,7 +68,7 @@ func TestRequestsOfADestinationReplacePingsAndRevealItsRestore(t *testing.T) {
 			f.queue.NoteRequest(one, 1)
 		}
 		f.useRemote(one, func(r *remote) {
-			if r.replies, r.incarnation = [StreamCount]Reply{}, 2; r.probeCount > 0 {
+			if r.replies, r.epoch = [StreamCount]Reply{}, 2; r.probeCount > 0 {
 				t.Errorf("the destination got %d empty batches, expected none", r.probeCount)
 			}
 		})
@@ -108,7 +100,7 @@ func TestRestoredDestinationRevealsWhatItLostWithoutNewMail(t *testing.T) {
 		f.requireEmpty()
 		f.restart()
 		time.Sleep(2 * time.Minute)
-		f.useRemote(one, func(r *remote) { r.remoteDisk, r.incarnation = backup, 2; clear(f.notified) })
+		f.useRemote(one, func(r *remote) { r.remoteDisk, r.epoch = backup, 2 })
 		time.Sleep(pingInterval + time.Second)
 		resent := f.enqueue(envelope.Update, "resent", alice)
 		f.requireEmpty()
@@ -117,32 +109,20 @@ func TestRestoredDestinationRevealsWhatItLostWithoutNewMail(t *testing.T) {
 		for _, ticket := range []Ticket{kept, elsewhere, resent} {
 			f.requireProgress(ticket, "")
 		}
-		if affected := f.listAffected(); !slices.Equal(affected, []Ticket{lost}) || f.notified[lost] == 0 || f.notified[kept] > 0 {
-			t.Errorf("ListAffected returned %v and %v were notified, expected %v", affected, f.notified, lost)
+		if !f.queue.HasLost(one, lost.Sequence, lost.Sequence) || f.queue.HasLost(one, kept.Sequence, kept.Sequence) || f.queue.HasLost(two, 0, resent.Sequence) {
+			t.Errorf("HasLost does not report exactly the sequence %d of %s", lost.Sequence, one)
 		}
 	})
 }
 
-func TestDeathIsReportedAfterTenMinutesAndACleanShutdownIsMarked(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		forwarded := f.enqueue(envelope.Update, "forwarded", alice)
-		time.Sleep(time.Minute)
-		f.useRemote(one, func(r *remote) { r.isDone = true })
-		f.queue.NoteContact(one)
-		time.Sleep(time.Second)
-		late := f.enqueue(envelope.Update, "late", alice)
+func TestDeathOfAnIdleDestinationIsNoticedByAPing(t *testing.T) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
+		ticket := f.enqueue(envelope.Update, "text", alice)
 		time.Sleep(time.Minute)
 		f.useRemote(one, func(r *remote) { r.isDead = true })
-		time.Sleep(OutageThreshold)
-		if affected := f.listAffected(); len(affected) > 0 {
-			t.Errorf("ListAffected returned %v before OutageThreshold", affected)
-		}
+		f.requireProgress(ticket, "")
 		time.Sleep(pingInterval)
-		f.requireProgress(forwarded, "down[one.test]forwarded[one.test]")
-		f.requireProgress(late, "down[one.test]")
-		if affected := f.listAffected(); !slices.Contains(affected, late) {
-			t.Errorf("ListAffected returned %v, expected %v", affected, late)
-		}
+		f.requireProgress(ticket, "down[one.test]")
 	})
 }
 
@@ -202,7 +182,7 @@ func (m modelMessage) listClaimed(f *fixture) (claimed []address.Address, progre
 	}
 	f.requireNoError(err)
 	for _, recipient := range m.recipients {
-		if _, isException := progress.Exceptions[recipient]; !isException && !slices.Contains(slices.Concat(progress.Pending, progress.Skipped, progress.Lost), recipient.Domain()) {
+		if _, isException := progress.Exceptions[recipient]; !isException && !slices.Contains(slices.Concat(progress.Pending, progress.Skipped, f.listLost(m.ticket)), recipient.Domain()) {
 			claimed = append(claimed, recipient)
 		}
 	}
@@ -275,7 +255,7 @@ func TestProgressMatchesTheDestinationsUnderFaults(t *testing.T) {
 					case backups[domain].copyCounts == nil:
 						f.useRemote(domain, func(r *remote) { backups[domain] = r.clone() })
 					case !hasRestored || hasRestoredRemote:
-						f.useRemote(domain, func(r *remote) { r.remoteDisk, r.incarnation = backups[domain], r.incarnation+1 })
+						f.useRemote(domain, func(r *remote) { r.remoteDisk, r.epoch = backups[domain], r.epoch+1 })
 						delete(backups, domain)
 						hasRestored, hasRestoredRemote = true, true
 					}
@@ -297,7 +277,7 @@ func TestProgressMatchesTheDestinationsUnderFaults(t *testing.T) {
 			checkClaims()
 			for _, message := range messages {
 				claimed, progress := message.listClaimed(f)
-				if !progress.IsSettled() || !hasRestored && len(progress.Lost) > 0 {
+				if !progress.IsSettled() || !hasRestored && len(f.listLost(message.ticket)) > 0 {
 					t.Fatalf("message %s ends with %+v", message.text, progress)
 				}
 				for _, recipient := range message.recipients {

@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -36,6 +37,21 @@ func Migration(adopt func(*store.Tx, envelope.Envelope) (Terms, error)) store.Mi
 		})
 		return next, err
 	}}
+}
+
+// ListMigrations returns the steps to store format 5, which delete what devices no longer read.
+func ListMigrations() []store.Migration {
+	return []store.Migration{
+		store.NewRangeDeletion(5, "claims", store.NewKey(tableFormat4Claims), store.NewKey(tableFormat4LocalDelivery).End()),
+		{Format: 5, Name: "receipts of submissions", Step: func(tx *store.Tx, cursor []byte) ([]byte, error) {
+			if len(cursor) == 0 {
+				cursor = store.NewKey(tableReceipts)
+			}
+			// In the other streams, a receipt may be a holder's. Those expire.
+			selected, next, err := selectReceipts(tx, cursor, func(message *trackedMessage) bool { return message.kind == StreamChat || message.kind == StreamMedium })
+			return next, errors.Join(err, deleteReceipts(tx, selected))
+		}},
+	}
 }
 
 // decodeFormat2Entry returns a row that takes over the reference to the data.

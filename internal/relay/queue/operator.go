@@ -103,7 +103,7 @@ func (q *Queue) Purge(ctx context.Context, domain string) (deliveryCount int, er
 	}
 	for kind := range d.streams {
 		s := &d.streams[kind]
-		s.refuseThrough, deliveryCount = through, deliveryCount+s.inWindow.recipients+s.rows.backlog.recipients
+		s.refuseThrough, deliveryCount = through, deliveryCount+s.windowCount+s.rows.backlogCount
 	}
 	q.mutex.Unlock()
 	for {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -66,7 +65,7 @@ func (d *destination) computeBackoffLimit(now time.Time) time.Duration {
 // updateOutage applies an answer. It ends an outage only if it comes from the server that has
 // the confirmed mail. The caller holds q.mutex.
 func (q *Queue) updateOutage(d *destination, reply Reply, now time.Time) {
-	switch d.hasAnswered, d.isForeign = !reply.IsUnknownDomain, reply.IsForeign; {
+	switch d.hasAnswered = !reply.IsUnknownDomain; {
 	case q.isBlockedLocked(d.domain):
 		q.markDownWithResults(d, reasonBlocked, now)
 	case reply.IsUnknownDomain:
@@ -97,11 +96,7 @@ func (s *stream) hasMark() bool { return s.markSequence > 0 }
 // server has replaced the relay. The next answer of that server then ends the outage.
 func (a *attempt) dropMark(ctx context.Context) error {
 	a.queue.mutex.Lock()
-	d := a.stream.destination
-	isReplaced := a.stream.hasMark() && d.isOutageLong
-	if isReplaced { // That server reports no gap, and a device without the ticket needs one.
-		d.gaps, d.gapsReadAt = []api.Gap{{StartAgo: api.Duration(Lifetime), IsLoss: true}}, d.downAt
-	}
+	isReplaced := a.stream.hasMark() && a.stream.destination.isOutageLong
 	a.queue.mutex.Unlock()
 	if !isReplaced {
 		return nil
@@ -123,10 +118,12 @@ func (a *attempt) recordLoss(ctx context.Context, mark Ticket, keptSequence uint
 	}
 	lossCount.Add(1)
 	q.options.Logger.Warn("another relay has lost mail that it had confirmed", "domain", a.domain)
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.reportIncident(a.stream.destination, a.startedAt)
 	return nil
+}
+
+// hasLost reports whether the destination has lost a sequence in [first, last].
+func (p *position) hasLost(first, last uint64) bool {
+	return slices.ContainsFunc(p.losses, func(each loss) bool { return each.after < last && first <= each.through })
 }
 
 // HasLost reports whether domain has lost mail with a sequence in [firstSequence, lastSequence].

@@ -56,7 +56,7 @@ func TestBlockedDomainIsDownUntilItIsUnblockedAndAnswers(t *testing.T) {
 }
 
 func TestForeignServerCausesOneLossUnlessTheRelayReturnsSoon(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
+	runFixture(t, func(_ *testing.T, f *fixture) {
 		setForeign := func(isForeign bool) {
 			f.useRemote(one, func(r *remote) { r.lacksMarks, r.isForeign = isForeign, isForeign })
 		}
@@ -75,9 +75,6 @@ func TestForeignServerCausesOneLossUnlessTheRelayReturnsSoon(t *testing.T) {
 		f.requireProgress(chat, "lost["+one+"]")
 		f.requireProgress(update, "lost["+one+"]")
 		f.requireProgress(later, "")
-		if gaps, connectedAgo := f.queue.GetHistory(one); len(gaps) != 1 || !gaps[0].IsLoss || time.Duration(*connectedAgo) != time.Hour {
-			t.Errorf("the gaps are %+v and the connection is %v old, expected one loss and a whole hour", gaps, *connectedAgo)
-		}
 		f.requireOutage(one, false)
 	})
 }

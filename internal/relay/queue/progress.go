@@ -179,17 +179,6 @@ func (q *Queue) recordSkip(tx *store.Tx, skipped *section) error {
 	return nil
 }
 
-// recordUnmarked records that domain has taken e without a mark, as an empty row of no section.
-func recordUnmarked(tx *store.Tx, e *entry, domain string) error {
-	defer tx.UseReserve(store.WholeReserve)()
-	return saveExceptionRow(tx, e, buildReceiptKey(e.terms.Owner, e.FirstTicket.Sequence).AppendString(domain).AppendUint64(0), exceptionRow{})
-}
-
-// isUnmarked reports whether r is from recordUnmarked.
-func (r exceptionRow) isUnmarked() bool {
-	return !r.isSkipped && r.retrySequence == 0 && len(r.results) == 0
-}
-
 // trackedMessage is a receipt with its exceptions.
 type trackedMessage struct {
 	key      store.Key
@@ -243,21 +232,18 @@ func (m *trackedMessage) getLastSequence(domain string, sequence uint64) uint64 
 	return sequence
 }
 
-// hasLost reports whether the destination has lost a sequence in [first, last].
-func (p *position) hasLost(first, last uint64) bool { return p.findLoss(first, last) >= 0 }
-
-// findLoss returns the index of the first loss with a sequence in [first, last], or -1.
-func (p *position) findLoss(first, last uint64) int {
-	return slices.IndexFunc(p.losses, func(each loss) bool { return each.after < last && first <= each.through })
-}
-
-// GetProgress returns the state of a tracked message of owner, or ErrUnknownTicket.
-func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket Ticket) (progress Progress, err error) {
-	key := buildReceiptKey(owner, ticket.Sequence)
+// loadTrackedMessage returns one with the epoch 0 if there is none.
+func loadTrackedMessage(reader store.Reader, key store.Key) (_ *trackedMessage, err error) {
 	message := &trackedMessage{}
 	if message.receipt, err = loadReceipt(reader, key); message.hasExceptions {
 		err = scanReceipts(reader, key, key.End(), func(found *trackedMessage) bool { message = found; return false })
 	}
+	return message, err
+}
+
+// GetProgress returns the state of a tracked message of owner, or ErrUnknownTicket.
+func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket Ticket) (progress Progress, err error) {
+	message, err := loadTrackedMessage(reader, buildReceiptKey(owner, ticket.Sequence))
 	if err != nil {
 		return progress, err
 	} else if message.epoch != ticket.Epoch || ticket.Epoch == 0 {
@@ -280,6 +266,7 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 	q.mutex.Lock()
 	message.visitDomains(ticket.Sequence, func(domain string, lastSequence uint64) {
 		isPending, isSkipped := lastSequence > q.lastSequence || resending[domain], skipped[domain]
+		var position api.Position
 		if d := q.destinations[domain]; d != nil {
 			s := &d.streams[message.kind]
 			// What no attempt has taken within its lease is never sent, although a destination that is down keeps it queued.
@@ -288,32 +275,14 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 				(s.previousSettleVersion > readerVersion || lastSequence > s.settledCursor) {
 				unseen[domain] = lastSequence
 			}
-			lastSequence = message.getLastSequence(domain, lastSequence)
-			if position := s.confirmations.findPosition(ticket.Sequence, lastSequence); !isPending && !isSkipped {
-				progress.Positions[domain] = position
-			}
-			if index := s.findLoss(ticket.Sequence, lastSequence); !isSkipped && index >= 0 {
-				now := q.options.ExpiryClock.Now()
-				period := api.Gap{StartAgo: api.Duration(now.Sub(message.createdAt)), EndAgo: api.Duration(now.Sub(s.losses[index].detectedAt)), IsLoss: true}
-				progress.Lost, progress.LostPeriods = append(progress.Lost, domain), append(progress.LostPeriods, period)
-			} else if !isPending && !isSkipped && lastSequence <= s.forwardedThrough {
-				setTime(&progress.Forwarded, domain, s.forwardedAt)
-			}
-			if claim := q.claims[domain]; !isPending && !isSkipped && lastSequence <= claim.coveredCursors[message.kind] {
-				if progress.ClaimIDs == nil {
-					progress.ClaimIDs = map[string]int64{}
-				}
-				progress.ClaimIDs[domain] = claim.ID
-			}
-			setTime(&progress.Down, domain, d.downSince)
-		}
-		if slices.ContainsFunc(message.exceptions[domain], exceptionRow.isUnmarked) {
-			progress.Unmarked = append(progress.Unmarked, domain)
+			position = s.confirmations.findPosition(ticket.Sequence, message.getLastSequence(domain, lastSequence))
 		}
 		if isSkipped {
 			progress.Skipped = append(progress.Skipped, domain)
 		} else if isPending {
 			progress.Pending = append(progress.Pending, domain)
+		} else {
+			progress.Positions[domain] = position
 		}
 	})
 	q.mutex.Unlock()
@@ -323,6 +292,7 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 			return Progress{}, err
 		} else if lastSequence > row.cursor {
 			progress.Pending = append(progress.Pending, domain)
+			delete(progress.Positions, domain)
 		}
 	}
 	slices.Sort(progress.Pending)
@@ -349,15 +319,4 @@ func (m *trackedMessage) listExceptions(progress *Progress) (skipped, resending 
 		}
 	}
 	return skipped, resending
-}
-
-// setTime adds value to *times unless it is zero.
-func setTime(times *map[string]time.Time, domain string, value time.Time) {
-	if value.IsZero() {
-		return
-	}
-	if *times == nil {
-		*times = map[string]time.Time{}
-	}
-	(*times)[domain] = value
 }

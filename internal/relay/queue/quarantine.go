@@ -22,7 +22,7 @@ func buildQuarantineKey(sequence uint64) store.Key {
 // quarantineLogRow must precede any concurrent use of q.
 func (q *Queue) quarantineLogRow(tx *store.Tx, e *entry) error {
 	sequence := e.item.sequence
-	tx.OnCommit(func() { q.quarantined[sequence] = e.Envelope.IsForwarded })
+	tx.OnCommit(func() { q.quarantinedCount++ })
 	value, _, err := tx.Get(buildLogKey(sequence))
 	tx.Set(buildQuarantineKey(sequence), slices.Clone(value))
 	tx.Delete(buildLogKey(sequence))
@@ -75,7 +75,7 @@ func (q *Queue) retryQuarantined(ctx context.Context, sequence uint64) error {
 		defer tx.OnCommit(func() {
 			q.mutex.Lock()
 			defer q.mutex.Unlock()
-			delete(q.quarantined, sequence)
+			q.quarantinedCount--
 		})
 		tx.Delete(buildQuarantineKey(sequence))
 		purgedDomains, err := takePurgedDomains(tx, sequence)
@@ -149,13 +149,4 @@ func listQuarantined(reader store.Reader) (sequences []uint64, err error) {
 		return nil
 	})
 	return sequences, err
-}
-
-// loadQuarantine reads no blob. A row without a readable header may be a forward.
-func (q *Queue) loadQuarantine(reader store.Reader) error {
-	return scanTable(reader, tableQuarantine, func(key *store.KeyDecoder, value []byte) error {
-		e, _, _, err := decodeRow(value)
-		q.quarantined[key.ReadUint64()] = err != nil || e.Envelope.IsForwarded
-		return nil
-	})
 }

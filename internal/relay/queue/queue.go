@@ -1,4 +1,4 @@
-// Package queue delivers mail durably, and reports how far each message has come.
+// Package queue delivers mail durably, and knows which deliveries it still has.
 //
 // Start at Queue.Append, which stores a message once in the caller's transaction,
 // and Queue.Run, which hands it to a Transport. The stored messages form a log, whose
@@ -36,7 +36,7 @@ const (
 	DelayThreshold = 5 * time.Minute
 	// Lifetime is the age at which a deferral becomes a refusal.
 	Lifetime = 30 * 24 * time.Hour
-	// receiptLifetime leaves a device a week to learn that its message has expired.
+	// receiptLifetime leaves a week to learn that a message has expired.
 	receiptLifetime = Lifetime + 7*24*time.Hour
 
 	// With a smaller memory budget than this, the windows shrink in proportion.
@@ -108,8 +108,6 @@ type Options struct {
 	Logger *slog.Logger
 	// ExpiryClock never goes back, and measures every age and wait. It defaults to Clock.
 	ExpiryClock *clock.Clock
-	// ConvertAge adds the outages that ExpiryClock has not counted to an age. By default it adds none.
-	ConvertAge func(api.Duration) api.Duration
 	// Slots is shared with the receiver of updates. Without it nothing waits.
 	Slots *Slots
 	// Memory is charged for each batch that is not small, and its size scales the windows.
@@ -131,7 +129,7 @@ type Queue struct {
 	// for. Only transactions use it.
 	handlerDepth int
 
-	wakeScheduler, wakeRetries, wakeReceipts chan struct{}
+	wakeScheduler, wakeRetries, wakeCleanUp chan struct{}
 	// wakeCheckpoint says that there is something to save, and hastenCheckpoint
 	// that it cannot wait.
 	wakeCheckpoint, hastenCheckpoint chan struct{}
@@ -150,14 +148,10 @@ type Queue struct {
 	recent       recentDeliveries
 	destinations map[string]*destination
 	dirtyStreams map[*stream]bool
-	// troubled has the destinations with a loss or a long outage, and incidents
-	// those whose owners have not been told yet.
-	troubled  map[string]*destination
-	incidents map[string]bool
-	blocked   map[string]bool
-	banned    map[address.Address]bool
-	// quarantined has Envelope.IsForwarded for each sequence in tableQuarantine.
-	quarantined map[uint64]bool
+	blocked      map[string]bool
+	banned       map[address.Address]bool
+	// quarantinedCount is the number of rows in tableQuarantine.
+	quarantinedCount int
 
 	timers destinationHeap
 	// sleepUntil is when the scheduler wakes at the latest, or zero for never.
@@ -168,8 +162,6 @@ type Queue struct {
 	// and waitingStrangers has the destinations that wait for one to end.
 	strangerAttemptCount int
 	waitingStrangers     list.List
-	// claims is tableClaims.
-	claims map[string]storedClaim
 	// startAttempt is set while Run is running.
 	startAttempt func(*stream)
 }
@@ -177,18 +169,15 @@ type Queue struct {
 func newEmptyQueue(options Options) *Queue {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.ExpiryClock = cmp.Or(options.ExpiryClock, options.Clock)
-	if options.ConvertAge == nil {
-		options.ConvertAge = func(age api.Duration) api.Duration { return age }
-	}
 	options.Slots = cmp.Or(options.Slots, NewSlots(options.Clock, options.Domain, 0))
 	newSignal := func() chan struct{} { return make(chan struct{}, 1) }
 	q := &Queue{
 		options: options, handlers: map[Kind]ResultHandler{}, epoch: rand.Uint64() | 1, storeEpoch: options.Store.GetPosition().Epoch,
-		wakeScheduler: newSignal(), wakeRetries: newSignal(), wakeReceipts: newSignal(),
+		wakeScheduler: newSignal(), wakeRetries: newSignal(), wakeCleanUp: newSignal(),
 		wakeCheckpoint: newSignal(), hastenCheckpoint: newSignal(), pageSlot: newSignal(),
 		epochEnds: map[uint64]uint64{}, windowUsage: map[account]int64{}, destinations: map[string]*destination{},
-		dirtyStreams: map[*stream]bool{}, troubled: map[string]*destination{}, incidents: map[string]bool{}, blocked: map[string]bool{},
-		banned: map[address.Address]bool{}, quarantined: map[uint64]bool{},
+		dirtyStreams: map[*stream]bool{}, blocked: map[string]bool{},
+		banned: map[address.Address]bool{},
 	}
 	budgetBytes := int64(fullWindowBudget)
 	if options.Memory != nil {
@@ -244,9 +233,10 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 		return nil, err
 	}
 	q.epochEnds[head.Epoch], q.lastSequence, q.loadedSequence = head.Sequence, head.Sequence, head.Sequence
+	quarantined, quarantineErr := listQuarantined(reader)
+	q.quarantinedCount = len(quarantined)
 	err = errors.Join(
-		q.loadClaims(reader),
-		q.loadQuarantine(reader),
+		quarantineErr,
 		scanTable(reader, tableEpochs, func(key *store.KeyDecoder, _ []byte) error {
 			epoch := key.ReadUint64()
 			q.epochEnds[epoch] = key.ReadUint64()
@@ -267,12 +257,9 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 				return errors.Join(fmt.Errorf("stream %d has an invalid row", kind), err)
 			}
 			d := q.ensureDestination(domain)
-			if d.streams[kind].streamRow = row; row.forwardedAt.After(d.forwardedAt) {
-				d.forwardedAt = row.forwardedAt
-			}
+			d.streams[kind].streamRow = row
 			// The probes of all destinations are spread, since each may need a handshake.
 			d.pingAt = now.Add(rand.N(time.Minute))
-			q.updateTrouble(d, now)
 			return nil
 		}),
 		q.loadOutages(reader, now))
@@ -305,7 +292,7 @@ func (q *Queue) Run(ctx context.Context) error {
 		q.schedule(d, now)
 	}
 	q.mutex.Unlock()
-	for _, run := range []func(context.Context){q.runCheckpoints, q.runRetries, q.runReceiptScans, q.runQuarantine} {
+	for _, run := range []func(context.Context){q.runCheckpoints, q.runRetries, q.runCleanUps, q.runQuarantine} {
 		running.Go(func() { run(ctx) })
 	}
 
@@ -327,14 +314,6 @@ func (q *Queue) logStoreError(ctx context.Context, err error) {
 	if ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
 		q.options.Logger.Error("delivery queue cannot use the store", "error", err)
 	}
-}
-
-// convertToWallTime converts a reading of the expiry clock. Zero stays zero.
-func (q *Queue) convertToWallTime(reading time.Time) time.Time {
-	if reading.IsZero() {
-		return reading
-	}
-	return q.options.Clock.Now().Add(reading.Sub(q.options.ExpiryClock.Now()))
 }
 
 func signalWake(wake chan struct{}) {

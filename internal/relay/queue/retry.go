@@ -58,7 +58,7 @@ func writeRetryRow(tx *store.Tx, row *entry, retryAt time.Time) (rowSummary, err
 // removes it.
 func countRetryRow(tx *store.Tx, row *entry, sign int) (rowSummary, error) {
 	updated, err := updateStreamRow(tx, string(row.sections[0].domain), row.getStream(), func(stored *streamRow) error {
-		stored.rows.deferred.addSection(&row.sections[0], sign)
+		stored.rows.deferredCount += sign * row.sections[0].count
 		return addUsage(tx, row.getAccount(), int64(sign)*row.charge)
 	})
 	return updated.rows, err

@@ -63,8 +63,6 @@ func (q *Queue) schedule(d *destination, now time.Time) {
 	isMonitored := d.isMonitored(now) && d.domain != q.options.Domain
 	if chat := &d.streams[StreamChat]; isMonitored && !chat.isRunning && isDue(d.pingAt) {
 		chat.needsPing, d.pingAt = true, now.Add(pingInterval)
-	} else if !chat.isRunning && d.hasStaleGaps() {
-		chat.needsPing = true
 	}
 	for kind := range d.streams {
 		s := &d.streams[kind]
@@ -80,7 +78,6 @@ func (q *Queue) schedule(d *destination, now time.Time) {
 	if !d.downAt.IsZero() && !d.isOutageLong && isMonitored && isDue(d.downAt.Add(OutageThreshold)) {
 		d.isOutageLong = true
 		q.markDirty(&d.streams[StreamChat])
-		q.reportIncident(d, now)
 	}
 	q.setTimer(d, wakeAt)
 }
@@ -185,7 +182,6 @@ func (q *Queue) markUp(d *destination, now time.Time) {
 		q.markDirty(&d.streams[StreamChat])
 	}
 	d.downAt, d.downSince, d.isOutageLong, d.lastError = time.Time{}, time.Time{}, false, ""
-	q.updateTrouble(d, now)
 	for kind := range d.streams {
 		if s := &d.streams[kind]; s.resumeAt.Sub(now) > minBackoffLimit {
 			s.resumeAt = now

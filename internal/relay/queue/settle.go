@@ -25,8 +25,6 @@ type settlement struct {
 	// position is that of the reply, and isHandover is true if that had no mark.
 	position   api.Position
 	isHandover bool
-	// isUnmarked is true if they are chat, and no mark covers them.
-	isUnmarked bool
 	// skipped are sections whose lease has ended. Recording that twice is harmless.
 	skipped []*section
 	// through, unless zero, is the new cursor. change, unless nil, edits the position.
@@ -130,11 +128,6 @@ func (a *attempt) recordSections(tx *store.Tx, t *settlement) (changed []*entry,
 	q, exceptions := a.queue, t.exceptions
 	for _, each := range t.sections {
 		e := each.entry
-		if t.isUnmarked && e.terms.IsTracked {
-			if err := recordUnmarked(tx, e, a.domain); err != nil {
-				return nil, err
-			}
-		}
 		for len(exceptions) > 0 && exceptions[0].Sequence < each.getSequence() {
 			exceptions = exceptions[1:]
 		}
@@ -186,7 +179,7 @@ func listDeliveredResults(count int) []envelope.Result {
 
 // deleteRows deletes the rows under prefix that the cursor of row has passed.
 func deleteRows(tx *store.Tx, prefix store.Key, row *streamRow) error {
-	if row.rows.backlog.recipients == 0 || row.rows.firstSequence > row.cursor {
+	if row.rows.backlogCount == 0 || row.rows.firstSequence > row.cursor {
 		return nil
 	}
 	hasMore := false
@@ -196,11 +189,11 @@ func deleteRows(tx *store.Tx, prefix store.Key, row *streamRow) error {
 			return false, nil
 		}
 		tx.Delete(key)
-		row.rows.backlog.addSection(each, -1)
+		row.rows.backlogCount -= each.count
 		return true, errors.Join(each.entry.releaseBody(tx), addUsage(tx, each.entry.getAccount(), -each.entry.charge))
 	})
 	if !hasMore {
-		row.rows = rowSummary{deferred: row.rows.deferred}
+		row.rows = rowSummary{deferredCount: row.rows.deferredCount}
 	}
 	return err
 }
@@ -309,7 +302,7 @@ func (a *attempt) reportUnreachable(ctx context.Context, reason string) error {
 	q.mutex.Lock()
 	rows, cursor := s.rows, s.cursor
 	q.mutex.Unlock()
-	if rows.backlog.recipients == 0 || s.reportedThrough[deferralReported] >= rows.lastSequence && a.startedAt.Before(s.reportAt) {
+	if rows.backlogCount == 0 || s.reportedThrough[deferralReported] >= rows.lastSequence && a.startedAt.Before(s.reportAt) {
 		return nil
 	}
 	a.areRows, s.reportAt = true, a.startedAt.Add(Lifetime)

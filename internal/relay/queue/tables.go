@@ -36,10 +36,9 @@ const (
 	tableBlocked
 	// tableBanned has each banned owner as a key.
 	tableBanned
-	// tableClaims has a storedClaim by domain.
-	tableClaims
-	// tableLocalDeliveryTime has the result of GetLocalDeliveryTime.
-	tableLocalDeliveryTime
+	// tableFormat4Claims and tableFormat4LocalDelivery are emptied by ListMigrations.
+	tableFormat4Claims
+	tableFormat4LocalDelivery
 	// tableQuarantine has the rows of tableLog whose blobs a start could not read, by sequence.
 	tableQuarantine
 )
@@ -116,10 +115,6 @@ type position struct {
 	settleVersion uint64
 	// deliveredAt is when the destination last confirmed mail, on the expiry clock.
 	deliveredAt time.Time
-	// The drains of the destination had forwarded everything through the sequence
-	// forwardedThrough at the wall time forwardedAt.
-	forwardedThrough uint64
-	forwardedAt      time.Time
 	// losses is never modified in place.
 	losses        []loss
 	confirmations confirmations
@@ -131,18 +126,10 @@ type loss struct {
 	detectedAt     time.Time
 }
 
-// tally counts recipients, and those of them whose message a drain has forwarded.
-type tally struct{ recipients, forwards int }
-
-func (t *tally) addSection(s *section, sign int) {
-	if t.recipients += sign * s.count; s.entry.Envelope.IsForwarded {
-		t.forwards += sign * s.count
-	}
-}
-
 // rowSummary describes the rows of a stream. Only transactions change it.
 type rowSummary struct {
-	backlog, deferred tally
+	// backlogCount and deferredCount are the recipients in tableBacklog and tableRetry.
+	backlogCount, deferredCount int
 	// These describe the first and the last row in tableBacklog, if there is one.
 	firstSequence, lastSequence uint64
 	firstQueuedAt               time.Time
@@ -160,13 +147,11 @@ func buildStreamKey(table store.Table, domain string, kind Stream) store.Key {
 
 func (r *streamRow) encode() []byte {
 	row := store.NewEncoder(streamVersion).PutUint(r.cursor).PutUint(r.mark.Epoch).PutUint(r.mark.Sequence).PutUint(r.markSequence).
-		PutUint(r.settleVersion).PutTime(r.deliveredAt).PutUint(r.forwardedThrough).PutTime(r.forwardedAt).PutUint(uint64(len(r.losses)))
+		PutUint(r.settleVersion).PutTime(r.deliveredAt).PutUint(uint64(len(r.losses)))
 	for _, each := range r.losses {
 		row.PutUint(each.after).PutUint(each.through).PutTime(each.detectedAt)
 	}
-	for _, counted := range []tally{r.rows.backlog, r.rows.deferred} {
-		row.PutInt(int64(counted.recipients)).PutInt(int64(counted.forwards))
-	}
+	row.PutInt(int64(r.rows.backlogCount)).PutInt(int64(r.rows.deferredCount))
 	return r.confirmations.encode(row.PutUint(r.rows.firstSequence).PutUint(r.rows.lastSequence).PutTime(r.rows.firstQueuedAt)).Bytes()
 }
 
@@ -175,13 +160,22 @@ func decodeStreamRow(value []byte) (r streamRow, err error) {
 	row := store.NewDecoder(value, version)
 	r.position = position{
 		cursor: row.ReadUint(), mark: Ticket{row.ReadUint(), row.ReadUint()}, markSequence: row.ReadUint(),
-		settleVersion: row.ReadUint(), deliveredAt: row.ReadTime(), forwardedThrough: row.ReadUint(), forwardedAt: row.ReadTime(),
+		settleVersion: row.ReadUint(), deliveredAt: row.ReadTime(),
+	}
+	if version == version1 {
+		_, _ = row.ReadUint(), row.ReadTime() // What a closing relay had forwarded, and when.
 	}
 	for range row.ReadCount() {
 		r.losses = append(r.losses, loss{row.ReadUint(), row.ReadUint(), row.ReadTime()})
 	}
-	readTally := func() tally { return tally{int(row.ReadInt()), int(row.ReadInt())} }
-	r.rows = rowSummary{readTally(), readTally(), row.ReadUint(), row.ReadUint(), row.ReadTime()}
+	readCount := func() int {
+		count := row.ReadInt()
+		if version == version1 {
+			row.ReadInt() // The forwards among them.
+		}
+		return int(count)
+	}
+	r.rows = rowSummary{readCount(), readCount(), row.ReadUint(), row.ReadUint(), row.ReadTime()}
 	if version != version1 {
 		r.confirmations = readConfirmations(row)
 	}

@@ -126,10 +126,8 @@ type Batch struct {
 	IsPing bool
 	// KnownEpoch is the running epoch of the destination's lineage that the queue has, or 0.
 	KnownEpoch api.Epoch
-	// GapsIncarnation is the Incarnation of the last reply that had Gaps.
-	GapsIncarnation uint64
-	// ClaimID identifies the destination's latest claim that the queue has.
-	ClaimID int64
+	// SenderEpoch is the running epoch of this relay.
+	SenderEpoch api.Epoch
 	// Memory, unless nil, is the reservation under which the batch is written.
 	Memory *budget.Reservation
 }
@@ -179,15 +177,6 @@ type Reply struct {
 	Lineage api.Lineage
 	// Position is set if this request has stored the batch. A store that has it has the batch.
 	Position api.Position
-	// Incarnation changes whenever the destination may have been restored.
-	Incarnation uint64
-	// Gaps is set, with HasMark, in the reply to a batch whose GapsIncarnation is another.
-	Gaps []api.Gap
-	// HasForwardedAll is true if the destination is closing, and its drains have
-	// forwarded all mail that it confirmed before this batch was sent.
-	HasForwardedAll bool
-	// Claim is set in a closing relay's reply to an empty batch whose ClaimID is another.
-	Claim *api.ForwardClaim
 }
 
 // Transport carries messages to other relays.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -125,8 +125,8 @@ func TestStatsCountAQuarantinedForward(t *testing.T) {
 		message := buildMessage(envelope.Update, "unreadable", 2*maxInlineEntryBytes, alice)
 		message.IsForwarded = true
 		repair := f.quarantineEntry(message, Terms{})
-		if stats := f.queue.Stats(); stats.QuarantinedMessages != 1 || stats.PendingForwards != 1 {
-			t.Errorf("the queue has %+v, expected 1 pending forward", stats)
+		if stats := f.queue.Stats(); stats.QuarantinedMessages != 1 {
+			t.Errorf("the queue has %+v, expected 1 quarantined message", stats)
 		}
 		repair()
 		time.Sleep(time.Hour)
@@ -149,11 +149,13 @@ func TestAbandonedForwardIsRefused(t *testing.T) {
 	})
 }
 
-func TestKnownIssuePurgeRefusesQuarantinedMailThatWasDelivered(t *testing.T) {
+// The queue cannot tell that, so it must leave the answer to the destination.
+func TestPurgedQuarantinedMailThatWasDeliveredIsNotReportedAsQueued(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.useRemote(two, func(r *remote) { r.isSilent = true })
-		_, err := f.tryAppend(buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice, carol),
-			Terms{Owner: sender, Origin: Origin{KindDrain, []byte("unreadable")}})
+		message := buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice, carol)
+		message.DeliveryIDs = []api.DeliveryID{buildID("unreadable"), buildID("unreadable")}
+		_, err := f.tryAppend(message, Terms{Owner: sender, Origin: Origin{KindSubmission, []byte("unreadable")}})
 		f.requireNoError(err)
 		time.Sleep(time.Second)
 		f.requireCopies("unreadable", 1, alice)
@@ -166,11 +168,12 @@ func TestKnownIssuePurgeRefusesQuarantinedMailThatWasDelivered(t *testing.T) {
 		if count := f.countRows(tableQuarantine); count != 1 {
 			t.Fatalf("the quarantine has %d rows, expected 1", count)
 		}
+		f.requireState("unreadable", carol, DeliveryState{})
 		_, err = f.queue.Purge(t.Context(), one)
 		f.requireNoError(err)
 		repair()
 		time.Sleep(time.Hour)
-		outcomes := f.formatOutcomes("unreadable", alice)
-		knownissue.ExpectFailure(t, !strings.Contains(outcomes, "refused"), "the outcomes of a delivered message are %s, expected no refusal", outcomes)
+		f.requireState("unreadable", alice, DeliveryState{Failure: envelope.NewResult(554, reasonPurged)})
+		f.requireState("unreadable", carol, DeliveryState{IsQueued: true})
 	})
 }

@@ -20,13 +20,18 @@ func TestRowsOfVersion1AreDelivered(t *testing.T) {
 		var dump struct {
 			Rows    [][2][]byte
 			Blobs   map[store.BlobID][]byte
-			Tickets map[string]Ticket
+			Tickets map[string]string
 		}
 		compressed, err := os.ReadFile("testdata/version-1.json.gz")
 		f.requireNoError(err)
 		reader, err := gzip.NewReader(bytes.NewReader(compressed))
 		f.requireNoError(err)
 		f.requireNoError(json.NewDecoder(reader).Decode(&dump))
+		parseTicket := func(name string) (ticket Ticket) {
+			_, err := fmt.Sscanf(dump.Tickets[name], "%x-%d", &ticket.Epoch, &ticket.Sequence)
+			f.requireNoError(err)
+			return ticket
+		}
 		f.stop()
 		f.requireNoError(f.store.Update(t.Context(), func(tx *store.Tx) error {
 			for _, row := range dump.Rows {
@@ -40,12 +45,12 @@ func TestRowsOfVersion1AreDelivered(t *testing.T) {
 			return nil
 		}))
 		f.startQueue()
-		f.requireProgress(dump.Tickets["deferred"], "exceptions[bob@one.test:452]")
+		f.requireProgress(parseTicket("deferred"), "exceptions[bob@one.test:452]")
 		time.Sleep(time.Hour)
 		for text, recipient := range map[string]address.Address{"deferred": bob, "backlog": carol, "log": "dave@three.test", "blob": "dave@three.test"} {
 			f.requireCopies(text, 1, recipient)
 		}
-		f.requireProgress(dump.Tickets["blob"], "")
+		f.requireProgress(parseTicket("blob"), "")
 		f.requireEmpty()
 	})
 }

@@ -130,7 +130,7 @@ func (q *Queue) addToWindow(e *entry, blob store.BlobID, now time.Time) {
 		wasEmpty, wasFull := !s.hasPending(), s.hasFullBatch()
 		s.sections, s.sectionBytes = append(s.sections, added), s.sectionBytes+added.countBytes()
 		added.position = s.droppedCount + uint64(len(s.sections))
-		s.inWindow.addSection(added, 1)
+		s.windowCount += added.count
 		q.recent.addSection(added)
 		if item.pendingCount, item.pendingBytes = item.pendingCount+1, item.pendingBytes+added.countMemoryBytes(); wasEmpty {
 			s.cursor, s.sendAt = item.sequence-1, time.Time{}
@@ -159,7 +159,7 @@ func (q *Queue) dropSections(s *stream, sequence uint64, settled []*entry) []*en
 	for ; count < len(s.sections) && s.sections[count].getSequence() <= sequence; count++ {
 		dropped := s.sections[count]
 		s.sections[count], s.sectionBytes, s.droppedCount = nil, s.sectionBytes-dropped.countBytes(), s.droppedCount+1
-		s.inWindow.addSection(dropped, -1)
+		s.windowCount -= dropped.count
 		item := dropped.entry.item
 		if item.pendingCount, item.pendingBytes = item.pendingCount-1, item.pendingBytes-dropped.countMemoryBytes(); item.pendingCount == 0 && dropped.entry.terms.IsTracked {
 			settled = append(settled, dropped.entry)

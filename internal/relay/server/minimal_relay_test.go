@@ -7,7 +7,6 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
@@ -61,18 +60,10 @@ func TestUnsealedOriginalReusesNoUIDOfItsMinimalRelay(t *testing.T) {
 	}
 }
 
-func TestMinimalRelayReportsALossOnlyIfItsOriginalHadOne(t *testing.T) {
-	for name, isRestored := range map[string]bool{"restored": true, "intact": false} {
-		t.Run(name, func(t *testing.T) {
-			n := startClosingNetwork(t, 40*day)
-			if isRestored {
-				backUpRelay(t, n.Network)()
-			}
-			n.switchToMinimalRelay()
-			report, err := n.API().GetProgress(t.Context(), n.owner, api.ProgressRequest{Domains: []string{n.Domain(0)}})
-			if err != nil || slices.ContainsFunc(report.Gaps[n.Domain(0)], func(gap api.Gap) bool { return gap.IsLoss }) != isRestored {
-				t.Errorf("the gaps are %+v, with the error %v", report.Gaps, err)
-			}
-		})
-	}
+// A minimal relay lacks the mail that was fetched or forwarded, so senders must ask again.
+func TestMinimalRelayInvalidatesTheReceiptsOfItsOriginal(t *testing.T) {
+	n := startClosingNetwork(t, 40*day)
+	position := n.Server(0).GetStore().GetPosition()
+	n.switchToMinimalRelay()
+	requireLineageContains(t, n.Network, position, false)
 }

@@ -161,8 +161,7 @@ func (m *minimization) run(target offlineRelay) (err error) {
 	err = m.source.store.View(m.ctx, func(reader store.Reader) error {
 		return target.store.Update(m.ctx, func(tx *store.Tx) error {
 			account.RetireUnknownAddresses(tx)
-			epoch, err := mailbox.LoadEpochID(reader)
-			return errors.Join(err, shutdown.CopyNotice(reader, tx), witness.CopyState(reader, tx), federation.CopyMarks(reader, tx), uptime.CopyHistory(reader, epoch, tx))
+			return errors.Join(shutdown.CopyNotice(reader, tx), witness.CopyState(reader, tx), federation.CopyMarks(reader, tx), uptime.CopyReading(reader, tx))
 		})
 	})
 	if err != nil {

@@ -110,8 +110,8 @@ func TestVerdictNamesEachReasonAcrossRestarts(t *testing.T) {
 	waitForReasons("forwarding has not ended: 1", "last 24 hours: 1")
 	// A jump before the answer, or a second one during a probe, would be an outage of days.
 	relays.WaitUntil("the target has answered", func() bool {
-		progress, err := relays.API().GetProgress(t.Context(), mover, api.ProgressRequest{Domains: []string{relays.Domain(1)}})
-		return err == nil && progress.Destinations[relays.Domain(1)].IsConnected
+		report, err := relays.API().QueryDeliveries(t.Context(), mover, api.DeliveryRequest{Domains: map[string]api.Epoch{relays.Domain(1): 0}})
+		return err == nil && report.Domains[relays.Domain(1)].State == api.DomainUp
 	})
 	relays.Clock().Jump(31 * day)
 	relays.WaitUntil("the address is retired", func() bool { return relays.GetStatus(0).RetiredAddresses == 1 })

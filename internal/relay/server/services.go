@@ -33,7 +33,6 @@ type services struct {
 	memory *budget.Budget
 	// expiryClock is the time by which stored data expires; see package uptime.
 	expiryClock *clock.Clock
-	history     *uptime.History
 	gate        *admission.Gate
 	shutdown    *shutdown.Service
 	accounts    *account.Service
@@ -107,15 +106,17 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 	ctx, set.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	for name, run := range map[string]func(context.Context) error{
 		"certificate": s.attachACME(ctx),
-		"uptime":      func(ctx context.Context) error { return uptime.Run(ctx, s.store, set.history, s.options.Logger) },
-		"witness":     s.newWitnessTask(set),
-		"retention":   set.mailboxes.Run,
-		"queue":       set.queue.Run,
-		"notices":     func(ctx context.Context) error { return set.receiver.RunNotices(ctx, set.peers) },
-		"holder":      set.holder.Run,
-		"records":     set.records.Run,
-		"shutdown":    set.shutdown.Run,
-		"drain":       set.drains.Run,
+		"uptime": func(ctx context.Context) error {
+			return uptime.Run(ctx, s.store, s.options.Clock, set.expiryClock, s.options.Logger)
+		},
+		"witness":   s.newWitnessTask(set),
+		"retention": set.mailboxes.Run,
+		"queue":     set.queue.Run,
+		"notices":   func(ctx context.Context) error { return set.receiver.RunNotices(ctx, set.peers) },
+		"holder":    set.holder.Run,
+		"records":   set.records.Run,
+		"shutdown":  set.shutdown.Run,
+		"drain":     set.drains.Run,
 	} {
 		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
 	}
@@ -140,7 +141,8 @@ func (s *Server) buildServices(ctx context.Context) (*services, error) {
 	if err := s.store.BeginEpoch(ctx); err != nil {
 		return nil, err
 	}
-	if err := s.resumeExpiryClock(ctx, set); err != nil {
+	var err error
+	if set.expiryClock, err = loadExpiryClock(ctx, s.store, s.options.Clock); err != nil {
 		return nil, err
 	}
 	s.buildAdmissionServices(set)

@@ -3,10 +3,8 @@ package server
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"time"
 
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
@@ -19,15 +17,13 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	set.peers = peer.New(peer.Options{
 		Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig, Logger: logger, UsesP256: s.config.Federation.UseP256,
 	})
-	incarnation := rand.Uint64() | 1
 	set.transport = federation.New(federation.Options{
 		Domain: domain, Network: s.options.Network, Store: s.store, Peers: set.peers, HTTP: set.peers, Signer: s.signer,
-		Incarnation: incarnation, History: set.history,
 	})
 	set.slots = queue.NewSlots(timeSource, domain, time.Duration(s.config.Federation.BatchDelay))
 	set.queue, err = loadQueue(ctx, queue.Options{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Transport: set.transport, Clock: timeSource, Logger: logger,
-		ExpiryClock: set.expiryClock, ConvertAge: set.history.ConvertAge, Slots: set.slots, Memory: set.memory,
+		ExpiryClock: set.expiryClock, Slots: set.slots, Memory: set.memory,
 	})
 	if err != nil {
 		return err
@@ -35,13 +31,10 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	set.receiver = federation.NewReceiver(federation.ReceiverOptions{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Logger: logger, LookupTXT: s.options.Network.LookupTXT,
 		MaxMessageBytes: s.config.Limits.MessageBytes, Slots: set.slots, Memory: set.memory, Clock: set.expiryClock,
-		Incarnation: incarnation, History: set.history, NoteRequest: set.queue.NoteRequest, Bounces: set.queue, FindDeliveries: set.mailboxes.FindDeliveries,
-		IsBlocked: set.queue.IsBlocked, HasForwardedAll: func(ctx context.Context) bool { return hasForwardedAll(ctx, s.store, set) },
-		IsClosing: func() bool { return set.drains.IsClosing() },
-		GetClaim:  func(ctx context.Context) *api.ForwardClaim { return set.drains.GetClaim(ctx) },
+		NoteRequest: set.queue.NoteRequest, Bounces: set.queue, FindDeliveries: set.mailboxes.FindDeliveries,
+		IsBlocked: set.queue.IsBlocked,
 	})
 	set.receiver.Register(set.peers.Handle)
-	set.peers.Handle(peer.KindGaps, federation.NewGapsHandler(set.history))
 	set.peers.Handle(peer.KindNotice, federation.NewNoticeHandler(set.queue))
 	return nil
 }
@@ -65,12 +58,4 @@ func loadQueue(ctx context.Context, options queue.Options) (*queue.Queue, error)
 		case <-ctx.Done():
 		}
 	}
-}
-
-// hasForwardedAll reports whether the relay is closing, the targets of its drains have all chat,
-// and the queue holds no forwarded slice.
-func hasForwardedAll(ctx context.Context, database *store.Store, set *services) bool {
-	// The empty transaction waits until the queue has counted what the drains have committed.
-	return set.drains.HasForwardedAll() && set.queue.Stats().PendingForwards == 0 &&
-		database.Update(ctx, func(*store.Tx) error { return nil }) == nil && set.queue.Stats().PendingForwards == 0
 }

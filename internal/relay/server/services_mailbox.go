@@ -8,11 +8,9 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/drain"
-	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/importer"
 	"example.org/vostok/internal/relay/mailbox"
-	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/uptime"
@@ -57,20 +55,8 @@ func (s *Server) buildDrainServices(set *services) {
 	})
 }
 
-func (s *Server) resumeExpiryClock(ctx context.Context, set *services) (err error) {
-	set.history, err = loadHistory(ctx, s.store, s.options.Clock)
-	set.expiryClock = set.history.ExpiryClock
-	return err
-}
-
 func loadExpiryClock(ctx context.Context, database *store.Store, wall *clock.Clock) (*clock.Clock, error) {
-	history, err := loadHistory(ctx, database, wall)
-	return history.ExpiryClock, err
-}
-
-func loadHistory(ctx context.Context, database *store.Store, wall *clock.Clock) (*uptime.History, error) {
 	var last uptime.Reading
-	var startup uptime.Startup
 	err := database.View(ctx, func(reader store.Reader) (err error) {
 		if last, err = uptime.Load(reader); err == nil && last.Time.IsZero() {
 			var bound time.Time
@@ -78,16 +64,7 @@ func loadHistory(ctx context.Context, database *store.Store, wall *clock.Clock) 
 				last.Time = bound
 			}
 		}
-		var epochErr, accountsErr error
-		startup.Epoch, epochErr = mailbox.LoadEpochID(reader)
-		// A damaged mark only makes the gap start earlier, and must not prevent the start.
-		if startup.LastMailAt, _ = federation.GetLastMarkTime(reader); last.SavedAt.IsZero() {
-			startup.IsEmpty, accountsErr = account.IsTableEmpty(reader)
-		}
-		if deliveredAt, err := queue.GetLocalDeliveryTime(reader); err == nil && deliveredAt.After(startup.LastMailAt) {
-			startup.LastMailAt = deliveredAt
-		}
-		return errors.Join(err, epochErr, accountsErr)
+		return err
 	})
-	return uptime.NewHistory(wall, last, startup), err
+	return uptime.Resume(wall, last), err
 }

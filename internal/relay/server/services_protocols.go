@@ -80,7 +80,6 @@ func addMailProtocols(config *tls.Config) *tls.Config {
 }
 
 func (s *Server) buildAPIHandler(set *services) *httpd.Handler {
-	set.routes = append(set.routes, httpd.ProgressAPI{Store: s.store, Queue: set.queue, Mailboxes: set.mailboxes, Clock: s.options.Clock, History: set.history}.ListRoutes()...)
 	options := s.buildDeliveriesOptions(set)
 	options.FindHeld = set.holder.FindDeliveries
 	set.routes = append(set.routes, httpd.DeliveriesAPI{

@@ -2,16 +2,21 @@ package server
 
 import (
 	"example.org/vostok/internal/relay/drain"
+	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/uptime"
 )
 
 // listMigrations returns the steps that convert the rows of earlier store formats for the relay
 // at a domain, in the order in which they run.
 func listMigrations(_ string) []store.Migration {
-	return []store.Migration{
+	return append([]store.Migration{
 		{Format: 3, Name: "subscribers", Step: shutdown.IndexSubscribers},
 		queue.Migration(drain.AdoptForward),
-	}
+		drain.NewMigration(),
+		federation.NewMigration(),
+		uptime.NewMigration(),
+	}, queue.ListMigrations()...)
 }

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/notice"
@@ -155,7 +154,7 @@ func (submissionPolicy) prepareMessage(s *session, received *wire.Message) (stor
 		message = removeRecipients(message, func(recipient address.Address) bool { return recipient == postmaster })
 	}
 	message, refusals := splitMalformed(message)
-	terms := queue.Terms{Owner: s.login, IsTracked: true, Origin: queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}}
+	terms := queue.Terms{Owner: s.login, Origin: queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}}
 	return func(tx *store.Tx) (*reply, error) {
 		err := s.Accounts.CheckAccess(tx, terms.Owner)
 		if err != nil {
@@ -164,13 +163,13 @@ func (submissionPolicy) prepareMessage(s *session, received *wire.Message) (stor
 		if len(message.Recipients) == 0 {
 			return replyOK, s.notifySender(tx, terms.Origin.Reference, refusals)
 		}
-		ticket, err := s.Queue.Append(tx, message, terms)
+		_, err = s.Queue.Append(tx, message, terms)
 		if errors.Is(err, queue.ErrLimited) { // Append has written nothing, so the other messages can commit.
 			return convertRefusal(err), nil
 		}
 		if err == nil {
 			err = s.notifySender(tx, terms.Origin.Reference, refusals)
 		}
-		return newReply(250, "2.0.0 "+api.FormatSubmissionReply(api.Ticket(ticket.String()))), err
+		return newReply(250, "2.0.0 OK: queued"), err
 	}, nil
 }

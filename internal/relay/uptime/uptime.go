@@ -7,8 +7,6 @@
 //
 // Its readings lag behind the calendar by the length of all outages. Store and
 // compare them only with one another.
-//
-// A History adds the gaps between the runs, which tell other relays what an old disk lacks.
 package uptime
 
 import (
@@ -35,15 +33,11 @@ type Reading struct {
 	Time time.Time
 	// SavedAt is the system's time at that moment.
 	SavedAt time.Time
-
-	// The other fields have a second row, which earlier releases neither read nor update.
+	// wallTime is that of the relay's wall clock. A row of version 1 lacks it.
 	wallTime time.Time
-	epoch    string
-	gaps     []gap
-	outages  []outage // In a third row.
 }
 
-func buildHistoryKey() store.Key { return store.NewKey(tableReading).AppendByte(1) }
+const readingVersion = 2
 
 // Load returns the last reading that was saved.
 func Load(reader store.Reader) (Reading, error) {
@@ -51,51 +45,32 @@ func Load(reader store.Reader) (Reading, error) {
 	if err != nil || !found {
 		return Reading{}, err
 	}
-	row := store.NewDecoder(value, 1)
+	version := store.SelectVersion(value, 1, readingVersion)
+	row := store.NewDecoder(value, version)
 	last := Reading{Time: row.ReadTime(), SavedAt: row.ReadTime()}
-	if err := row.Finish(); err != nil {
-		return last, err
-	}
-	if last.outages, err = loadOutages(reader); err != nil {
-		return last, err
-	}
-	if value, found, err = reader.Get(buildHistoryKey()); err != nil || !found {
-		return last, err
-	}
-	row = store.NewDecoder(value, 1)
-	if readingTime, wallTime := row.ReadTime(), row.ReadTime(); readingTime.Equal(last.Time) {
-		last.wallTime = wallTime
-	}
-	last.epoch = row.ReadString()
-	for range row.ReadCount() {
-		last.gaps = append(last.gaps, gap{row.ReadTime(), row.ReadTime(), row.ReadBool()})
+	if version == readingVersion {
+		last.wallTime = row.ReadTime()
 	}
 	return last, row.Finish()
 }
 
 func saveReading(tx *store.Tx, reading Reading) {
-	tx.Set(store.NewKey(tableReading), store.NewEncoder(1).PutTime(reading.Time).PutTime(reading.SavedAt).Bytes())
-	row := store.NewEncoder(1).PutTime(reading.Time).PutTime(reading.wallTime).PutString(reading.epoch).PutUint(uint64(len(reading.gaps)))
-	for _, each := range reading.gaps {
-		row.PutTime(each.start).PutTime(each.end).PutBool(each.isLoss)
-	}
-	tx.Set(buildHistoryKey(), row.Bytes())
-	saveOutages(tx, reading.outages)
+	tx.Set(store.NewKey(tableReading), store.NewEncoder(readingVersion).PutTime(reading.Time).PutTime(reading.SavedAt).PutTime(reading.wallTime).Bytes())
 }
 
-// CopyHistory gives the store of tx the clock and the gaps of the store that it replaces, whose epoch is sourceEpoch.
-func CopyHistory(source store.Reader, sourceEpoch string, tx *store.Tx) error {
+// CopyReading gives the store of tx the clock of the store that it replaces.
+func CopyReading(source store.Reader, tx *store.Tx) error {
 	last, err := Load(source)
-	if err != nil || last.SavedAt.IsZero() {
-		return err
+	if err == nil && !last.SavedAt.IsZero() {
+		saveReading(tx, last)
 	}
-	// The new store is in its first epoch. Only a restore since the reading must look like a change.
-	if last.epoch == "" || last.epoch == sourceEpoch {
-		sourceEpoch = ""
-	}
-	last.epoch = sourceEpoch
-	saveReading(tx, last)
-	return nil
+	return err
+}
+
+// NewMigration returns the step to store format 5, which deletes the rows of gaps and outages.
+func NewMigration() store.Migration {
+	table := store.NewKey(tableReading)
+	return store.NewRangeDeletion(5, "gaps", table.AppendByte(0), table.End())
 }
 
 // measureOutage returns how far wall has advanced since the reading.
@@ -122,18 +97,18 @@ func Resume(wall *clock.Clock, last Reading) *clock.Clock {
 	return wall.NewSteady(last.Time.Add(outage))
 }
 
-// Run saves the readings of history until ctx is done. It then returns nil.
-func Run(ctx context.Context, database *store.Store, history *History, logger *slog.Logger) error {
+// Run saves the readings of expiry, a result of Resume, until ctx is done. It then returns nil.
+func Run(ctx context.Context, database *store.Store, wall, expiry *clock.Clock, logger *slog.Logger) error {
 	for {
-		now := history.ExpiryClock.Now()
+		now := expiry.Now()
 		err := database.Update(ctx, func(tx *store.Tx) error {
-			saveReading(tx, history.takeReading())
+			saveReading(tx, Reading{expiry.Now(), time.Now(), wall.Now()})
 			return nil
 		})
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("cannot save the expiry clock", "error", err)
 		}
-		if history.ExpiryClock.WaitUntil(ctx, now.Add(saveInterval), history.wakeSaver) != nil {
+		if expiry.WaitUntil(ctx, now.Add(saveInterval), nil) != nil {
 			return nil
 		}
 	}

@@ -35,8 +35,7 @@ func TestSavedReadingFollowsElapsedTimeAndIgnoresSteps(t *testing.T) {
 		start := f.Clock.Now()
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		history := uptime.NewHistory(f.Clock, uptime.Reading{}, uptime.Startup{})
-		go uptime.Run(ctx, f.Store, history, slog.New(slog.DiscardHandler)) //nolint:errcheck // It returns nil.
+		go uptime.Run(ctx, f.Store, f.Clock, uptime.Resume(f.Clock, uptime.Reading{}), slog.New(slog.DiscardHandler)) //nolint:errcheck // It returns nil.
 		f.Clock.Step(400 * day)
 		time.Sleep(time.Hour)
 		synctest.Wait()
