@@ -36,6 +36,9 @@ const (
 	LeaseQuorum     = LeaseRelayCount/2 + 1
 )
 
+// FormatUpdateReference returns the Message-ID under which a holder passes the bounce of an update on to its owner.
+func FormatUpdateReference(version uint32) string { return fmt.Sprintf("update-%d@localhost", version) }
+
 // KeyID determines a group's session key, together with the account's secret.
 type KeyID [16]byte
 

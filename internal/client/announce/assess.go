@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
 )
@@ -212,7 +214,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 	result := &Assessment{book: book, View: View{Version: e.Version}}
 	all, domains := e.collectHoldings(&result.View, timers, now), map[string]bool{}
 	if e.HasOnlyStockRelays(a) {
-		// Without queries, a device sees only the outages of the relays that it has left.
+		// Without queries, a device sees only bounces, and the outages of the relays that it has left.
 		for own, report := range e.Reports {
 			if !report.Failure.Since.IsZero() {
 				all.addOutage(own.Domain(), now, api.Duration(now.Sub(report.Failure.Since)))
@@ -239,7 +241,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 		}
 		if targets := e.assessContact(result, &view, contact, all, now); len(targets) > 0 {
 			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded, e.findHeldFormerAddresses(contact, all)})
-			result.replaceFormerAddresses(contact, targets, release.MaxTags-len(skip))
+			result.replaceFormerAddresses(contact, targets, e.Delivered, release.MaxTags-len(skip))
 		}
 		result.Contacts = append(result.Contacts, view)
 	}
@@ -298,7 +300,10 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 		reason, _ := all.describeFailure(target)
 		return reason == "" && all.held.Contains(target.getDeliveryTag()) && !isDelivered(target)
 	}
-	isReadable := func(target Target) bool { return isDelivered(target) && !all.dead[target.Address.Domain()] }
+	isReadable := func(target Target) bool {
+		_, hasBounced := e.findBounce(target)
+		return isDelivered(target) && !all.dead[target.Address.Domain()] && !hasBounced
+	}
 	failingSince := now
 	if since, found := e.Unreached[contact.Fingerprint]; found && since.Before(now) {
 		failingSince = since
@@ -337,11 +342,14 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 	isMissing := false
 	for _, target := range targets {
 		reason, isRefused := all.describeFailure(target)
-		switch {
+		switch bounce, hasBounced := e.findBounce(target); {
 		case all.skip.Contains(target.Tag):
 			continue
 		case e.Refused.Contains(target.getDeliveryTag()):
 			view.Reason = "your relay refuses mail to " + target.Address.Domain()
+			continue
+		case hasBounced && isDelivered(target):
+			view.Reason = fmt.Sprintf("%s: %s", target.Address, dsn.SanitizeText(cmp.Or(bounce.Diagnostic, bounce.Status)))
 			continue
 		case !isDelivered(target):
 			pending, isMissing = append(pending, target), isMissing || !all.held.Contains(target.getDeliveryTag())

@@ -13,7 +13,7 @@ import (
 var firstMoveAt = time.Unix(1_800_000_000, 0)
 
 // newMovedAccount returns an account with one move at each offset from firstMoveAt.
-func newMovedAccount(t *testing.T, offsets ...time.Duration) *Account {
+func newMovedAccount(t testing.TB, offsets ...time.Duration) *Account {
 	state, err := account.New([]api.Credentials{{Address: "first@old.test"}}, nil, firstMoveAt.Add(-time.Hour))
 	for index := 0; err == nil && index < len(offsets); index++ {
 		err = state.AddChange(account.Change{

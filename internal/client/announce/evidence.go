@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
 )
@@ -42,6 +43,8 @@ type Evidence struct {
 	LacksIDs bool `json:"lacks_ids,omitempty"`
 	// DownSince has the first observation of each outage that may still be a restart.
 	DownSince map[string]time.Time `json:"down_since,omitempty"`
+	// Bounces is from the caller; see IndexBounces.
+	Bounces map[address.Address][]dsn.Recipient `json:"-"`
 	// Lookups has the contacts whom Track has asked to look up once. The caller stores them with the evidence.
 	Lookups []cert.Fingerprint `json:"-"`
 	// receipts are from the answers of this pass.

@@ -11,9 +11,10 @@ import (
 // replaceFormerAddresses skips the addresses that a pending contact has left, because their
 // drains would repeat the update. That includes those in no upload that this device has seen: a
 // holder that does not answer may have one, and a sibling that has missed the move may add one.
-func (s *Assessment) replaceFormerAddresses(contact *taggedContact, pending []Target, maxTagCount int) {
+// One that is delivered needs no skip, which would show the holder whose address a repeat goes to.
+func (s *Assessment) replaceFormerAddresses(contact *taggedContact, pending []Target, delivered release.TagSet, maxTagCount int) {
 	for _, former := range contact.former {
-		if len(s.replaced) < maxTagCount {
+		if len(s.replaced) < maxTagCount && !delivered.Contains(former.getDeliveryTag()) {
 			s.replaced = append(s.replaced, former.Tag)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/release"
 )
 
@@ -83,6 +84,23 @@ func (e *Evidence) Track(a *Account, book *Book, input ledger.Input, answers map
 	}
 }
 
+// IndexBounces groups by address the failures that servers have reported after accepting an update of one version.
+func IndexBounces(bounces []dsn.Recipient) map[address.Address][]dsn.Recipient {
+	indexed := map[address.Address][]dsn.Recipient{}
+	for _, bounce := range bounces {
+		indexed[bounce.Address] = append(indexed[bounce.Address], bounce)
+	}
+	return indexed
+}
+
+// findBounce returns that of the latest submission to target. It counts them, because a bounce can overtake its confirmation.
+func (e *Evidence) findBounce(target Target) (dsn.Recipient, bool) {
+	if bounces := e.Bounces[target.Address]; len(bounces) > int(target.Counter/repeatStep+target.Counter%repeatStep) {
+		return bounces[len(bounces)-1], true
+	}
+	return dsn.Recipient{}, false
+}
+
 // HasOnlyStockRelays reports whether no current relay can answer a query.
 func (e *Evidence) HasOnlyStockRelays(a *Account) bool {
 	return !slices.ContainsFunc(a.State.ListAddresses(), func(own address.Address) bool { return !e.Reports[own].IsUnsupported })
@@ -127,6 +145,11 @@ func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger
 		return ledger.Decision{}, false
 	case !found && t.LacksIDs && delivery.Receipt.IsHandover() && t.account.HaveUploadsExpired(t.input.Now):
 		return closed, true
+	}
+	for _, target := range contact.all {
+		if bounce, found := t.findBounce(target); found && delivery.Receipt == (ledger.Receipt{Address: target.Address}) {
+			delivery.RecordReport(bounce, t.input.Now)
+		}
 	}
 	input := t.input
 	input.Answers, input.Addresses = answers, make([]ledger.ListedAddress, len(contact.current))

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -107,7 +108,7 @@ func (c *Client) applyContent(tx *store.Tx, mailbox profile.Address, incoming *c
 		return nil
 	}
 	if incoming.Report != nil {
-		return c.Outgoing.ApplyReport(tx, *incoming.Report)
+		return cmp.Or(c.Outgoing.ApplyReport(tx, *incoming.Report), c.Moves.ApplyReport(tx, *incoming.Report))
 	}
 	if incoming.Received == nil {
 		return nil

@@ -186,11 +186,13 @@ func (p *pass) load(ctx context.Context) (err error) {
 		stored, _, stateErr := tx.GetState(evidenceStateName)
 		p.storedEvidence = stored.Value
 		p.evidence, err = loadEvidence(tx)
-		return cmp.Or(stateErr, err, p.loadRelayStates(tx))
+		p.evidence.Follow(p.account)
+		bounces, bouncesErr := loadBounces(tx, p.evidence.Version)
+		p.evidence.Bounces = announce.IndexBounces(bounces)
+		return cmp.Or(stateErr, err, bouncesErr, p.loadRelayStates(tx))
 	}); err != nil {
 		return err
 	}
-	p.evidence.Follow(p.account)
 	p.keys = p.deriveKeys(p.account)
 	p.tagContacts()
 	p.assess()

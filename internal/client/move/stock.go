@@ -16,7 +16,6 @@ import (
 	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/keyupdate"
-	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/release"
 )
 
@@ -148,7 +147,7 @@ func (p *pass) prepareDeviceOutbox(ctx context.Context, sender address.Address) 
 			message.Recipients, message.Tags = append(message.Recipients, recipient.Address), append(message.Tags, recipient.GetDeliveryTag())
 			keyPackets = append(keyPackets, recipient.KeyPacket)
 		}
-		message.Data = keyupdate.Assemble(sender, pgpmime.NewMessageID(), p.getTime(), keyPackets, payloads.Select(chunk.SEIPDVersion))
+		message.Data = keyupdate.Assemble(sender, p.newMessageID(p.evidence.Version), p.getTime(), keyPackets, payloads.Select(chunk.SEIPDVersion))
 		outbox.Messages = append(outbox.Messages, message)
 	}
 	defer crashpoint.Reach("client.stock.after-release")

@@ -161,7 +161,7 @@ func (b *messageBuilder) buildSignedMessage(ctx context.Context, request *outgoi
 func assembleSlices(from address.Address, date time.Time, message envelope.Envelope) []byte {
 	keyPackets := slices.CompactFunc(slices.SortedFunc(slices.Values(message.KeyPackets), slices.Compare), slices.Equal)
 	digest := sha256.Sum256(slices.Concat(append([][]byte{message.Data}, keyPackets...)...))
-	return keyupdate.Assemble(from, fmt.Sprintf("%x@localhost", digest[:16]), date, keyPackets, message.Data)
+	return keyupdate.Assemble(from, fmt.Sprintf("%s%x@localhost", queue.FormatPayloadDigest(message.Data), digest[:8]), date, keyPackets, message.Data)
 }
 
 // sendSigned passes each message of request to send as one or more signed messages. A user of

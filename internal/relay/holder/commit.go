@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
@@ -180,7 +181,9 @@ func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, blobs map[store.Bl
 		return nil
 	}
 	message := envelope.Envelope{From: address.UpdateSender(s.options.Domain), Class: envelope.Update, SourceDomain: s.options.Domain}
-	hasSent, wallLeaseEnd := false, s.options.Clock.Now().Add(t.leaseEnd.Sub(now))
+	terms := queue.Terms{Owner: u.owner, IsTracked: true, NotAfter: s.options.Clock.Now().Add(t.leaseEnd.Sub(now))}
+	terms.Origin.Reference = []byte(api.FormatUpdateReference(u.version))
+	hasSent := false
 	for _, entry := range u.groups {
 		if blobs[entry.blob] == nil {
 			continue
@@ -196,7 +199,7 @@ func (s *Service) sendReady(tx *store.Tx, u *upload, t *task, blobs map[store.Bl
 		if len(targets) == 0 {
 			continue
 		}
-		ticket, err := s.options.Queue.AppendStored(tx, message, stored, queue.Terms{Owner: u.owner, IsTracked: true, NotAfter: wallLeaseEnd})
+		ticket, err := s.options.Queue.AppendStored(tx, message, stored, terms)
 		if err != nil {
 			return err
 		}

@@ -20,6 +20,7 @@ import (
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -114,11 +115,13 @@ func CheckInboundBody(ctx context.Context, database *store.Store, received envel
 	message, header, refusal := CheckBody(ctx, database, received)
 	if refusal != nil {
 		var isBounce bool
-		if message, isBounce = convertBounce(received, header); !isBounce {
+		var err error
+		if message, isBounce, err = convertBounce(ctx, database, received, header); err != nil {
+			return received, newUnreadableResult()
+		} else if !isBounce {
 			return received, refusal
 		}
 	}
-	message.Recipients = received.Recipients
 	// An IP address has no DNS record for a key. As on stock relays, only the
 	// encryption authenticates such an author.
 	if domain := header.From.Domain(); strings.HasPrefix(domain, "[") && !slices.ContainsFunc(received.Recipients, func(recipient address.Address) bool {
@@ -176,23 +179,35 @@ func newUnreadableResult() *envelope.Result {
 // convertBounce replaces another relay's delivery status notification by one of
 // this relay. It keeps only what concerns addresses in the author's domain, so
 // that no relay can report for another, or put a header or a part in a mailbox.
-func convertBounce(received envelope.Envelope, header mailauth.Header) (message envelope.Envelope, isBounce bool) {
+// The bounce of an update goes to its owner.
+func convertBounce(ctx context.Context, database *store.Store, received envelope.Envelope, header mailauth.Header) (message envelope.Envelope, isBounce bool, _ error) {
 	if received.From != "" || len(received.Recipients) != 1 || header.From == "" || header.From.Local() != dsn.SenderLocalPart {
-		return message, false
+		return message, false, nil
 	}
 	report, err := dsn.Parse(received.Data)
 	report.Recipients = slices.DeleteFunc(report.Recipients, func(recipient dsn.Recipient) bool {
 		return recipient.Address.Domain() != header.From.Domain() || recipient.Action != dsn.Failed && recipient.Action != dsn.Delayed
 	})
 	if err != nil || report.MessageID == "" || len(report.Recipients) == 0 {
-		return message, false
+		return message, false, nil //nolint:nilerr // It is other mail.
 	}
 	report.Recipients = report.Recipients[:min(len(report.Recipients), maxBounceRecipients)]
+	recipient := received.Recipients[0]
+	if recipient.Local() == address.UpdateLocalPart && database != nil {
+		err = database.ViewLocal(ctx, func(reader store.Reader) error {
+			owner, err := queue.FindUpdateOwner(reader, report.MessageID)
+			if owner.Address != "" {
+				recipient, report.MessageID = owner.Address, owner.Reference
+			}
+			return err
+		})
+	}
 	return envelope.Envelope{
-		Data:             dsn.Format(report, received.Recipients[0], time.Now()),
+		Recipients:       []address.Address{recipient},
+		Data:             dsn.Format(report, recipient, time.Now()),
 		SourceDomain:     header.From.Domain(),
 		DeduplicationKey: header.ComputeDeduplicationKey(),
-	}, true
+	}, true, err
 }
 
 func newRefusal(code int, prefix string, cause error) *envelope.Result {

@@ -25,7 +25,7 @@ func (q *Queue) runCleanUps(ctx context.Context) {
 	timeSource := q.options.ExpiryClock
 	for next := timeSource.Now().Add(cleanUpInterval / 12); timeSource.WaitUntil(ctx, next, q.wakeCleanUp) == nil; {
 		start := time.Now()
-		if err := errors.Join(q.evictDestinations(ctx), q.deleteExpiredReceipts(ctx), q.deleteExpiredDeliveries(ctx)); err != nil {
+		if err := errors.Join(q.evictDestinations(ctx), q.deleteExpiredReceipts(ctx), q.deleteExpiredDeliveries(ctx), q.deleteExpiredUpdateOwners(ctx)); err != nil {
 			q.logStoreError(ctx, err)
 		}
 		next = timeSource.Now().Add(cleanUpInterval)

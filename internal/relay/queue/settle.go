@@ -153,6 +153,7 @@ func (a *attempt) recordSections(tx *store.Tx, t *settlement) (changed []*entry,
 			return nil, err
 		}
 		if t.isHandover && e.needsHandovers() {
+			q.saveUpdateOwner(tx, e, message.Data)
 			if err := q.indexResults(tx, e, message, results, isDelivered); err != nil {
 				return nil, err
 			}

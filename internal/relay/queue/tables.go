@@ -50,6 +50,8 @@ const (
 	tableQuarantinePurges
 	// tableDeliveries has a deliveryRow by deliveryKey.
 	tableDeliveries
+	// tableUpdateOwners has an UpdateOwner by FormatPayloadDigest.
+	tableUpdateOwners
 )
 
 // entryVersion is that of entries and receipts, streamVersion that of a streamRow, and rowVersion
