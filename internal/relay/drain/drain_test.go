@@ -123,6 +123,26 @@ func TestUpdatesAreForwarded(t *testing.T) {
 	}
 }
 
+func TestFetchedUpdateIsNotStoredAgainFromAnotherTargetOfItsDrain(t *testing.T) {
+	f := newFixture(t)
+	sendUpdate := func(mover api.Credentials) {
+		upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, f.first.Address)
+		_, err := f.API().PutUpload(t.Context(), mover, upload)
+		f.requireNoError(err)
+		f.WaitUntilSettled()
+	}
+	sendUpdate(f.sender)
+	f.startDrain(f.first, 1, f.second.Address, f.third.Address)
+	sendUpdate(f.CreateAccount(0))
+	if updateCount := len(f.FetchMail(f.third)); updateCount != 2 {
+		t.Fatalf("the last mailbox has %d updates, expected 2", updateCount)
+	}
+	f.requireNoError(f.API().PutDevice(t.Context(), f.third, "device-1", f.GetLastCursor(f.third)))
+	f.startDrain(f.second, 2, f.third.Address)
+	f.WaitUntilSettled()
+	f.requireMail(nil, f.third)
+}
+
 func TestOwnCopySurvivesAcknowledgementAndReachesReplacementTarget(t *testing.T) {
 	f := newFixture(t)
 	f.startDrain(f.first, 1, f.second.Address)

@@ -50,8 +50,17 @@ type sliceBatch struct {
 	deliveryIDs []api.DeliveryID
 	// updateEnds has the length of keyPackets after each message.
 	updateEnds []int
-	targets    []address.Address
-	updates    []envelope.Envelope
+	// branchedIndexes has, in ascending order, the messages that a drain with several targets forwards.
+	branchedIndexes []int
+	targets         []address.Address
+	updates         []envelope.Envelope
+}
+
+// noteTargetCount is for a slice of the current message.
+func (b *sliceBatch) noteTargetCount(targetCount int) {
+	if targetCount > 1 {
+		b.branchedIndexes = append(b.branchedIndexes, len(b.updateEnds))
+	}
 }
 
 func addForward[Text ~string | ~[]byte](b *sliceBatch, target Text, keyPacket []byte, id api.DeliveryID) {
@@ -69,7 +78,8 @@ func (b *sliceBatch) buildUpdates(messages []mailbox.Drained) []envelope.Envelop
 	start = 0
 	for index, end := range b.updateEnds {
 		if end > start {
-			update := prepareSlices(messages[index].Envelope, false)
+			_, isBranched := slices.BinarySearch(b.branchedIndexes, index)
+			update := prepareSlices(messages[index].Envelope, isBranched)
 			update.Recipients, update.KeyPackets = b.targets[start:end:end], b.keyPackets[start:end:end]
 			if update.DeliveryIDs != nil {
 				update.DeliveryIDs = b.deliveryIDs[start:end:end]
@@ -84,7 +94,7 @@ func (b *sliceBatch) reset() *sliceBatch {
 	clear(b.keyPackets)
 	clear(b.targets)
 	clear(b.updates)
-	*b = sliceBatch{b.packedTargets[:0], b.targetEnds[:0], b.keyPackets[:0], b.deliveryIDs[:0], b.updateEnds[:0], b.targets[:0], b.updates[:0]}
+	*b = sliceBatch{b.packedTargets[:0], b.targetEnds[:0], b.keyPackets[:0], b.deliveryIDs[:0], b.updateEnds[:0], b.branchedIndexes[:0], b.targets[:0], b.updates[:0]}
 	return b
 }
 
@@ -127,6 +137,7 @@ func (s *Service) forwardNewSlice(tx *store.Tx, batch *sliceBatch, owner address
 		id = api.DeliveryID{}
 	}
 	if known.targetCount > 0 && s.admitCopies(owner, int(known.targetCount)-1) {
+		batch.noteTargetCount(int(known.targetCount))
 		packed := known.packedTargets[:]
 		for range known.targetCount {
 			addForward(batch, packed[1:1+packed[0]], keyPacket, id)
@@ -139,6 +150,7 @@ func (s *Service) forwardNewSlice(tx *store.Tx, batch *sliceBatch, owner address
 		return err
 	}
 	direct, isChanged := s.selectDirectTargets(tx, current, uid, known.targetCount == 0 && s.admitCopies(owner, len(current.targets)-1))
+	batch.noteTargetCount(len(current.targets))
 	for _, entry := range direct {
 		addForward(batch, entry.address, keyPacket, id)
 	}
@@ -195,9 +207,9 @@ func (s *Service) admitCopies(owner address.Address, copyCount int) bool {
 }
 
 // prepareSlices marks slices as forwarded. A deduplication key ends a loop. It costs
-// the receiver a row, so only slices that may have reached it before have one.
-func prepareSlices(message envelope.Envelope, isReplay bool) envelope.Envelope {
-	if message.IsForwarded || isReplay {
+// the receiver a row, so only slices that can reach it on a further path have one.
+func prepareSlices(message envelope.Envelope, hasFurtherPath bool) envelope.Envelope {
+	if message.IsForwarded || hasFurtherPath {
 		digest := sha256.Sum256(message.Data)
 		message.DeduplicationKey = digest[:16]
 	}
@@ -224,7 +236,7 @@ func (s *state) addressTo(message envelope.Envelope, targets []*target) envelope
 		return message
 	}
 	message.KeyPackets = slices.Repeat(message.KeyPackets[:1], len(targets))
-	return prepareSlices(message, slices.ContainsFunc(targets, func(entry *target) bool { return entry.isReplay }))
+	return prepareSlices(message, len(s.targets) > 1 || slices.ContainsFunc(targets, func(entry *target) bool { return entry.isReplay }))
 }
 
 func (s *Service) appendForward(tx *store.Tx, message envelope.Envelope, terms queue.Terms) error {

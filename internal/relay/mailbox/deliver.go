@@ -403,12 +403,7 @@ func (d *delivery) checkSlice(current handle, index int, isRepeated bool) (envel
 	if d.entry.Size = message.GetSize() + int64(len(message.KeyPackets[index])); d.record.key == nil {
 		return envelope.Result{}, nil
 	}
-	isStored, err := d.containsSlice(current, message.KeyPackets[index])
-	if err == nil && !isStored && message.IsForwarded && !d.entry.DeliveryID.IsZero() {
-		// The first forward has left no delivery record, and the devices may have fetched it since.
-		isStored, err = d.isFetched(current, d.entry.DeliveryID)
-	}
-	if err != nil || !isStored {
+	if isStored, err := d.containsSlice(current, message.KeyPackets[index]); err != nil || !isStored {
 		return envelope.Result{}, err
 	}
 	return newDeliveredResult(), nil

@@ -267,21 +267,6 @@ func TestRepeatWithTheSameIDIsStoredOnce(t *testing.T) {
 	})
 }
 
-// Only a second forward has a deduplication key.
-func TestSecondForwardOfAFetchedSliceIsDropped(t *testing.T) {
-	f := mailboxtest.New(t, mailbox.Limits{}, alice)
-	second := addIDs(newSlices(alice), 1)
-	second.IsForwarded = true
-	first := second
-	first.DeduplicationKey = nil
-	f.Deliver(first)
-	f.Acknowledge(alice, "phone", 1)
-	requireElements(t, f.Deliver(second), envelope.Delivered)
-	requireElements(t, []uint32{f.GetStatus(alice).NextUID}, 2)
-	f.Deliver(first)
-	requireElements(t, []uint32{f.GetStatus(alice).NextUID}, 3)
-}
-
 func TestRepeatWithANewIDJoinsTheStoredCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := mailboxtest.New(t, mailbox.Limits{}, alice)

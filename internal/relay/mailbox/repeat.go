@@ -52,20 +52,11 @@ func (d *delivery) confirmRepeat(current handle, id api.DeliveryID) (isConfirmed
 	if copyUID != 0 {
 		return true, d.addDeliveryID(current, copyUID, id)
 	}
-	return d.isFetched(current, id)
-}
-
-// isFetched reports whether the fetched index has got id within the window of deduplication.
-func (d *delivery) isFetched(current handle, id api.DeliveryID) (isFound bool, err error) {
-	comparisons := d.getComparisons()
-	if comparisons.confirmationCost += minComparisonCost; comparisons.confirmationCost > maxConfirmationCost {
-		return false, nil
-	}
 	err = scanFetchedRows(d.tx, current, computeWeek(d.now.Add(-d.limits.DeduplicationWindow)), func(_ []byte, _ weekNumber, row fetchedRow) (bool, error) {
-		isFound, comparisons.confirmationCost = row.contains(id), comparisons.confirmationCost+minComparisonCost/8
-		return !isFound && comparisons.confirmationCost < maxConfirmationCost, nil
+		isConfirmed, comparisons.confirmationCost = row.contains(id), comparisons.confirmationCost+minComparisonCost/8
+		return !isConfirmed && comparisons.confirmationCost < maxConfirmationCost, nil
 	})
-	return isFound, err
+	return isConfirmed, err
 }
 
 // confirmRepeatInClosedMailbox is confirmRepeat for the mailbox of an account that takes no mail.
