@@ -58,6 +58,6 @@ func (q *Queue) deleteExpiredUpdateOwners(ctx context.Context) error {
 	now := q.options.ExpiryClock.Now()
 	return q.deleteRowsIf(ctx, tableUpdateOwners, func(value []byte) bool {
 		owner, _ := decodeUpdateOwner(value) // An invalid row has the zero time.
-		return now.Sub(owner.savedAt) > resultLifetime
+		return now.Sub(owner.savedAt) > receiptLifetime
 	})
 }
