@@ -16,5 +16,5 @@ when a contact's relay returns after a day, all versions would send at once.
 
 **Cost.** One bit per skipped tag, which tells a holder that the address is not blocked. A dcdf494 holder still drops those addresses.
 
-**Tried for `TestKnownIssueFurtherChangeDelaysARedirect`:** redirecting after 5 minutes of the former relay's silence, not 10. That schedule then met the deadline, and the tests of redirects and failovers
+**Tried for `TestFurtherChangeDelaysNoRedirect`:** redirecting after 5 minutes of the former relay's silence, not 10. That schedule then met the deadline, and the tests of redirects and failovers
 passed. It was not kept: a relay that is paused for 5 to 10 minutes would store the update as well, by argument, and the soak was not run with it.

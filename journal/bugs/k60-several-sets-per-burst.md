@@ -49,7 +49,6 @@ Test: `TestChangeSavedOfflineUnderASlowClockKeepsItsHold`.
 
 One more record read per release. A superseded version can be sent 29 minutes after its burst began, instead of 27.
 
-## Not fixed
+## A step of the holder's clock
 
-A forward step of the holder's clock still ends a hold early. We did not try the monotonic clock: it stops while a machine is
-suspended and is lost at a restart, so it would make updates late where it now costs a second set.
+A forward step ended a hold early. Holds now run on the [expiry clock](../expiry-clock.md), which survives a restart.

@@ -1,0 +1,44 @@
+# Updates as deliveries
+
+## Problem
+
+A device counted a contact as reached once a holder had reported a delivery, and then inferred losses from gaps, the claims of closing
+relays and the clocks of up to four hosts. Each inference could miss a loss or repeat a fetched update, and 14 open bugs did.
+
+The holders and their lease still deliver the first copy. From its confirmation on, an update follows the same
+[decision table as chat](delivery-queries.md). This entry has the choices that only updates needed.
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| How does a holder accept a repeat of a tag that is delivered? | A flag that overrides the progress record | Not built. Two devices, or a holder and its standby, would each send. |
+| | The next counter of the tag | Chosen. All devices compute the same tag, so the lease sends it once. |
+| What does the ID derive from? | The fingerprint and the address | Replaced. A device that adopts a sibling's recipients has only their tags. |
+| | The tag | Chosen. It also lets a device ask a contact's new relay about a former address that it has never seen. |
+| How does the salt enter it? | As an input of the HMAC | Replaced. After a hidden move, every contact repeated the updates that the mover had fetched. |
+| | As the key of a second hash | Chosen. The mover converts their fetched IDs, and the former relay cannot. It works for the first hidden move only, because the mover cannot undo a salt. |
+| When does a holder query before it sends? | Always | Not built: a query per delivery in a move without faults. |
+| | As a standby, after a takeover or a forced release, or late without a lease | Chosen. The checker's exemption for repeats after a holder's outage applied to 8 of 300 generated schedules before, and to 0 of 500 after. |
+| A receipt whose relay is down | Query and look up at once | Replaced. Each restart of a large relay would cause a lookup per contact. |
+| | Wait 5 minutes under `run`, but not in `sync` | Chosen |
+| A contact's former relay fails while a further change is held | Send the new address with that change | The earlier rule. The contact waited 32 minutes. |
+| | Upload it under the earlier version | Chosen. Each burst keeps its one set. |
+| No lease, and the first holder is a removed relay that cannot reach a contact | A current relay as a standby, 6 minutes later, only for flagged addresses | Chosen, since the query replaces the lease. Without any record relay, a standby that a further change cannot reach may send its older version too. |
+| The first forward of an update was fetched, and another drain brings it again | Drop it if its ID was fetched | Built and reverted. Whoever knows the ID could suppress the update with junk. |
+| | A delivery record for every first forward | Not built; see [large relays](large-relays.md#repeated-copies-of-an-update). |
+| | One only if the drain has several targets | Chosen. Users who replace one of two or three addresses every 4 minutes got 5 repeats in 3,712 checks before, and 0 after. |
+| A stock relay bounces an update that it has accepted | Name the owner in the envelope | Not built. The recipient's relay would learn who moved. |
+| | Start the Message-ID with a digest of the payload | Chosen. It costs the holder's relay one row per payload, and only for stock relays. |
+
+## Cost
+
+- The notation takes an update's payload from 972 to about 1,018 bytes, inside the padding to 1,024.
+- The receipts of 5,000 contacts on 300 relays take 90,396 bytes on a device, because the contacts of one relay share a position.
+  A pass over them took 31 ms on a loaded machine (`BenchmarkPassOf5000Contacts`).
+- A move and a restart of each relay cause no query. The first recheck asks once per contact (`TestUpdateIsQueriedOnlyAtItsRecheck`).
+
+## What remains
+
+- Two addresses of a contact that drain into one mailbox store two copies. One ID for both would let holders and relays pair the addresses.
+- An update that was not fetched before a hidden move is sent again, because its new ID must not be related to the old one.
