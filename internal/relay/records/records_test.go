@@ -166,7 +166,10 @@ func TestWriteNeedsConfirmedVoucher(t *testing.T) {
 }
 
 func TestQuotaRefusesNewRecordsUntilOldOnesExpire(t *testing.T) {
-	f := newFixture(t, relaytest.Options{Configure: func(config *server.Config) { config.Records.QuotaBytes = 1000 }})
+	f := newFixture(t, relaytest.Options{Configure: func(config *server.Config) {
+		// A relay that knew the other would spend some of the quota on its witness record.
+		config.Records.QuotaBytes, config.Records.SuggestedRelays, config.Records.UsesPublicList = 1000, []string{config.Domain}, false
+	}})
 	f.requireResult(f.buildWrite(recordRelay, 1, nil), "", 0)
 	f.requireResult(f.buildWrite(recordRelay, 2, nil), api.CodeRateLimited, 0)
 	f.Clock().Jump(records.Lifetime / 2)
