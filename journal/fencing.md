@@ -7,7 +7,10 @@ if one of them led. And no disk can show that it is an old copy.
 
 `replace` and `detach` now read the whole store first, and refuse without `--accept-loss`. With a leader among the remaining nodes, only its store is
 read, since it has every confirmed write. `continue` reads no blobs: it locks no node out, so the third can still repair them, and the scrub of a large store would
-prolong an outage. `detach` can never prove that a follower has the last writes. It always acted as a restore, so it needs the flag only for damage that it finds.
+prolong an outage. On real processes, a message that was intact only on the third node was deferred (`UNAVAILABLE`) after `continue`, and whole once that node had returned, also through a snapshot.
+
+`detach` at first needed the flag only for damage that it found. A test killed the leader, confirmed three messages on the other two nodes, and detached the former leader: the command
+succeeded, and the messages were gone. No single node can show that it has the last writes, so it now always needs the flag.
 
 ## Two incomplete nodes
 
@@ -38,6 +41,14 @@ The generation is committed before it is published, so only an old store can be 
 - **The file `vostok-restored-DOMAIN` stays.** The first relay of a network has no witness, and would have lost a protection that it had.
 - **The key includes the domain.** The first version derived it from the DKIM key alone. The simulated relays share one, so each took the others' generations for its own, and
   seven tests of lossless crashes saw repeated mail.
-- **The check blocks the start, for at most 2 s.** In the background it would come too late to skip UIDs. A store without accounts, and an election, wait for nobody.
+- **The check blocks the start, for at most 2 s.** In the background it would come too late to skip UIDs. A new store, and an election, wait for nobody.
 
 A relay that reaches no witness still serves, because the alternative makes every start depend on other operators.
+
+### What a test on real processes changed
+
+| Observation | Change |
+|---|---|
+| One paused witness of three delayed each start from 0.15 s to 2.15 s. | The check ends at the first witness that is not behind the store. A majority would still wait for the second of two. |
+| An old copy that started while its witnesses were down overwrote their greater generation when they returned, and went on reusing UIDs. | The relay restarts its services with the skip. That also covers a witness that the shorter check has not waited for. |
+| A reinstalled relay that kept the DKIM key of three former nodes stopped as their old copy. | A store without accounts and without a generation overwrites the record. It has no old data, and a new key would evade the witnesses anyway. |

@@ -180,7 +180,8 @@ func Join(directory string, file JoinFile, configure func(*Config)) (Config, err
 
 // Detach turns the stopped node in directory into a one-node relay. It is the
 // way back when the other nodes are lost. They must never start again, and
-// whatever only they had is gone. It refuses a damaged store without AcceptLoss.
+// whatever only they had is gone. So it needs AcceptLoss; without that, its error
+// describes the store.
 func Detach(directory string, options ...NodeOption) error {
 	return server.Detach(directory, options...)
 }

@@ -108,11 +108,12 @@ func (c *relayCommands) newNodeDetachCommand() *cobra.Command {
 	var othersAreGone bool
 	var loss lossFlag
 	command := &cobra.Command{
-		Use:   "detach --others-are-gone",
+		Use:   "detach --others-are-gone --accept-loss",
 		Short: "Turn this stopped node into a one-node relay",
 		Long: `Turn this stopped node into a one-node relay, when the others are lost. They must
 never start again, and whatever only they had is gone. If two nodes are left,
-replace the third instead. It first reads the whole store, and refuses a damaged one.`,
+replace the third instead. Without --accept-loss it only reads the whole store,
+and reports its damage and its last entry.`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !othersAreGone {

@@ -158,7 +158,7 @@ func TestLastNodeServesAfterDetach(t *testing.T) {
 	for _, member := range n.machines[:server.NodeCount] {
 		n.stop(member, syscall.SIGKILL)
 	}
-	n.runCommand(survivor, "relay", "node", "detach", "--others-are-gone")
+	n.runCommand(survivor, "relay", "node", "detach", "--others-are-gone", "--accept-loss")
 	n.start(survivor)
 	load.waitForProgress()
 	load.verify()

@@ -187,10 +187,10 @@ func TestLeaderOfAGrowthReplacesANodeBesideAnEmptyOne(t *testing.T) {
 }
 
 // startWithOnlyIntactCopyMissing leaves two recovering nodes: one has damaged blobs that it has not read, and the other lacks them.
-func (c *cluster) startWithOnlyIntactCopyMissing() (missing, damaged, lagging uint64) {
+func (c *cluster) startWithOnlyIntactCopyMissing(confirmed map[store.BlobID][]byte) (missing, damaged, lagging uint64) {
 	missing, damaged, lagging = c.waitUntilRedundant()
 	c.cutPower(lagging)
-	c.putBlobs(map[store.BlobID][]byte{}, 8, testSegmentBytes/4)
+	c.putBlobs(confirmed, 8, testSegmentBytes/4)
 	c.cutPower(missing)
 	c.syncLogHead(damaged)
 	c.cutPower(damaged)
@@ -205,7 +205,7 @@ func (c *cluster) startWithOnlyIntactCopyMissing() (missing, damaged, lagging ui
 // The damage follows the first scrub, as does the replay of a damaged blob after a crash.
 func TestReplaceKeepsTheThirdNodeWhileAnotherHasUndetectedDamage(t *testing.T) {
 	c := startCluster(t, nil)
-	missing, damaged, lagging := c.startWithOnlyIntactCopyMissing()
+	missing, damaged, lagging := c.startWithOnlyIntactCopyMissing(map[store.BlobID][]byte{})
 	for _, id := range []uint64{lagging, damaged} {
 		_, err := c.getNode(id).Replace(t.Context(), missing, "127.0.0.1:1", RefuseLoss)
 		requireErrorText(t, err, "may have intact copies")

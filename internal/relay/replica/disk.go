@@ -44,7 +44,8 @@ func IsReplicated(database *store.Store) (bool, error) {
 
 // Detach turns the store of a stopped node into that of a one-node relay. It
 // applies the whole log first, since any entry may have been committed by this
-// node and one other. Only StoreDirectory, Directory and Store are read.
+// node and one other. With RefuseLoss it only describes the store, in an error. Only
+// StoreDirectory, Directory and Store are read.
 func Detach(ctx context.Context, options Options, policy LossPolicy) (err error) {
 	options.applyDefaults()
 	n := &Node{options: options, logger: options.Store.Logger}
@@ -66,9 +67,7 @@ func Detach(ctx context.Context, options Options, policy LossPolicy) (err error)
 		return errors.Join(err, fmt.Errorf("the store in %s is missing or empty; mount it, detach another node, or restore a backup", options.StoreDirectory))
 	}
 	if policy == RefuseLoss {
-		if err := verifyDetachedLog(ctx, log); err != nil {
-			return err
-		}
+		return describeDetachLoss(ctx, log)
 	}
 	if err := log.recordLoss(); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,19 +107,21 @@ func (n *Node) verifyRemainingNodes(ctx context.Context, excluded uint64) error 
 	return nil
 }
 
-// verifyDetachedLog is verifyRemainingNodes for a stopped node, which has no peer to repair it.
-func verifyDetachedLog(ctx context.Context, log *diskLog) error {
+// describeDetachLoss returns the refusal of a detach. One node never shows that it has every confirmed
+// write: even a leader may have been replaced. The refusal lets the operator compare the nodes that are left.
+func describeDetachLoss(ctx context.Context, log *diskLog) error {
 	if err := log.disk.Scrub(ctx); err != nil && !errors.Is(err, store.ErrCorrupt) {
 		return err
 	}
-	damage := log.disk.GetDamage().String()
+	state := cmp.Or(log.disk.GetDamage().String(), "the store is intact")
 	if log.damage != nil {
-		damage = "the log is damaged (" + log.damage.Error() + ")"
+		state = "the log is damaged (" + log.damage.Error() + ")"
 	}
-	if damage == "" {
-		return nil
+	if last := log.getLastID(); last.Index > 0 {
+		state += fmt.Sprintf(", and the last entry is %d of term %d", last.Index, last.Term)
 	}
-	return fmt.Errorf("on this node %s, and another node may have intact copies; detach that one or, if both are lost, %s", damage, acceptLossAdvice)
+	return fmt.Errorf("the other nodes may have confirmed writes that this one lacks; on this node %s; if another is left, start both and see "+
+		"`vostok relay node replace`; otherwise %s", state, acceptLossAdvice)
 }
 
 // probePeers reports whether both peers answer that they have every entry that they have acknowledged.

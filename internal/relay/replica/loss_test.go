@@ -154,7 +154,7 @@ func TestDetachRefusesADamagedStoreUnlessTheLossIsAccepted(t *testing.T) {
 			c.waitUntilRedundant()
 			c.syncLogHead(2)
 			c.cutPower(2)
-			requireNoError(t, Detach(t.Context(), buildDetachOptions(c.copyDisk(2)), RefuseLoss))
+			requireErrorText(t, Detach(t.Context(), buildDetachOptions(c.copyDisk(2)), RefuseLoss), "the store is intact")
 			damage(c, 2)
 			options := buildDetachOptions(c.machines[2].files)
 			for range 2 {
@@ -163,4 +163,35 @@ func TestDetachRefusesADamagedStoreUnlessTheLossIsAccepted(t *testing.T) {
 			requireNoError(t, Detach(t.Context(), options, AcceptLoss))
 		})
 	}
+}
+
+func TestDetachOfAReplacedLeaderNeedsAnAcceptedLoss(t *testing.T) {
+	c := startCluster(t, nil)
+	former, _, _ := c.waitUntilRedundant()
+	c.cutPower(former)
+	c.put("key", "value")
+	requireErrorText(t, Detach(t.Context(), buildDetachOptions(c.machines[former].files), RefuseLoss), "--accept-loss")
+	c.start(former) // The refusal has left it a node.
+	c.waitUntilApplied(former, "key")
+}
+
+// The lagging node gets the damaged blobs from the leader, and the third node then repairs both.
+func TestContinueBesideDamagedBlobsLosesNoneOnceTheThirdNodeReturns(t *testing.T) {
+	c := startCluster(t, nil)
+	confirmed := map[store.BlobID][]byte{}
+	missing, _, lagging := c.startWithOnlyIntactCopyMissing(confirmed)
+	_, err := c.getNode(lagging).ContinueWithout(t.Context(), RefuseLoss)
+	requireNoError(t, err)
+	c.put("key", "value")
+	c.start(missing)
+	c.waitUntil("each node has repaired its blobs", func() bool {
+		for id := range c.machines {
+			if damage, err := c.getNode(id).findRepairableDamage(t.Context(), struct{}{}); err != nil || damage != "" {
+				return false
+			}
+		}
+		return true
+	})
+	c.waitUntilIntact(confirmed)
+	c.requireLoss(false)
 }

@@ -58,7 +58,7 @@ func (s *Server) Shrink(ctx context.Context, options ShrinkOptions) (result Shri
 		err = s.startAlone(ctx)
 	}
 	if err != nil {
-		s.closeErr = fmt.Errorf("shrink to one node (finish with `vostok relay node detach`): %w", err)
+		s.closeErr = fmt.Errorf("shrink to one node (finish with `vostok relay node detach --others-are-gone --accept-loss`): %w", err)
 		s.markDone()
 	}
 	return result, s.closeErr
@@ -90,8 +90,8 @@ type continueRequest struct {
 
 // Detach turns the stopped node in directory into a one-node relay. It is the
 // way back when the other nodes are lost, and refuses while one of them answers.
-// They must never start again, and whatever only they had is gone. It reads the
-// whole store, and refuses a damaged one without AcceptLoss.
+// They must never start again, and whatever only they had is gone. So it needs
+// AcceptLoss; without that, its error describes the store.
 func Detach(directory string, options ...NodeOption) error {
 	return DetachWithOptions(context.Background(), directory, Options{}, options...)
 }

@@ -88,10 +88,12 @@ type Server struct {
 
 	done     <-chan struct{}
 	markDone func()
-	// lifecycleMutex serializes Grow, Shrink and Close.
+	// lifecycleMutex serializes Grow, Shrink, restartAbove and Close.
 	lifecycleMutex sync.Mutex
 	closeOnce      sync.Once
 	closeErr       error
+	// ignoresWitnesses is set by checkWitnesses, before the services start.
+	ignoresWitnesses bool
 	// stopCause is set by a service that has stopped the relay.
 	stopCause atomic.Pointer[error]
 }
@@ -157,7 +159,11 @@ func (s *Server) startAlone(ctx context.Context) (err error) {
 	if err := s.bindSockets(); err != nil {
 		return err
 	}
-	return s.activateServices(ctx, s.store, func(service network.Service) net.Listener { return s.sockets[service].Attach() })
+	return s.activateServices(ctx, s.store, s.attachSocket)
+}
+
+func (s *Server) attachSocket(service network.Service) net.Listener {
+	return s.sockets[service].Attach()
 }
 
 // stopAfterFailure lets the supervisor restart a relay whose store can no longer
@@ -206,9 +212,9 @@ func (s *Server) Done() <-chan struct{} { return s.done }
 // durable or was never confirmed, as after a crash.
 func (s *Server) Close() error {
 	s.closeOnce.Do(func() {
+		defer s.background.Wait()
 		s.lifecycleMutex.Lock()
 		defer s.lifecycleMutex.Unlock()
-		defer s.background.Wait()
 		defer s.markDone()
 		errs := []error{s.closeErr}
 		if cause := s.stopCause.Load(); cause != nil {

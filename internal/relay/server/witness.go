@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -23,35 +24,72 @@ func (s *Server) buildWitnessOptions() witness.Options {
 	}
 }
 
-// checkWitnesses precedes the services of a one-node relay. A store without accounts has no UID to
-// reuse, so a new relay waits for nobody.
+// checkWitnesses precedes the services of a one-node relay. A new store is no copy, even if an earlier
+// installation had the same keys, so it waits for nobody.
 func (s *Server) checkWitnesses(ctx context.Context) error {
-	var isEmpty bool
-	err := s.store.View(ctx, func(reader store.Reader) (err error) {
-		isEmpty, err = account.IsTableEmpty(reader)
-		return err
+	var isNew bool
+	err := s.store.View(ctx, func(reader store.Reader) error {
+		isEmpty, accountErr := account.IsTableEmpty(reader)
+		hasGeneration, generationErr := witness.HasGeneration(reader)
+		isNew = isEmpty && !hasGeneration
+		return errors.Join(accountErr, generationErr)
 	})
-	if err != nil || isEmpty {
+	if s.ignoresWitnesses = isNew || s.options.WitnessTimeout < 0; err != nil || s.ignoresWitnesses {
 		return err
 	}
 	transport := s.options.Network.NewHTTPTransport()
 	defer transport.CloseIdleConnections()
-	return witness.Check(ctx, s.buildWitnessOptions(), api.NewClient(transport).GetRecord, mailbox.ContinueAbove)
+	err = witness.Check(ctx, s.buildWitnessOptions(), api.NewClient(transport).GetRecord)
+	if outdated, isOutdated := errors.AsType[*witness.OutdatedError](err); isOutdated {
+		return outdated.ContinueAbove(ctx, s.buildWitnessOptions(), mailbox.ContinueAbove)
+	}
+	return err
 }
 
-// newWitnessTask returns the task that publishes the store's generation, and stops a superseded relay.
+// newWitnessTask returns the task that publishes the store's generation, and acts if the store is an old copy.
 func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 	publisher := witness.Publisher{
-		Options: s.buildWitnessOptions(), UIDSkip: set.mailboxes.GetUIDSkip(), Exchange: set.records.ExchangeBatch, SuggestRelays: set.records.GetDirectory().Suggest,
+		Options: s.buildWitnessOptions(), UIDSkip: set.mailboxes.GetUIDSkip(), OverwritesRecords: s.ignoresWitnesses,
+		Exchange: set.records.ExchangeBatch, SuggestRelays: set.records.GetDirectory().Suggest,
 	}
 	return func(ctx context.Context) (err error) {
 		if publisher.IsCluster, err = replica.IsReplicated(publisher.Store); err != nil {
 			return err
 		}
-		if err = publisher.Run(ctx); err != nil {
-			s.stopCause.Store(new(fmt.Errorf("stop serving: %w", err)))
-			s.markDone()
+		err = publisher.Run(ctx)
+		if outdated, isOutdated := errors.AsType[*witness.OutdatedError](err); isOutdated {
+			s.background.Go(func() { s.restartAbove(set, outdated) })
+			<-ctx.Done()
+		} else if err != nil {
+			s.stopServing(err)
 		}
 		return err
 	}
+}
+
+// restartAbove replaces set with services that continue above the UIDs of a later copy.
+func (s *Server) restartAbove(set *services, outdated *witness.OutdatedError) {
+	s.lifecycleMutex.Lock()
+	defer s.lifecycleMutex.Unlock()
+	s.servicesMutex.RLock()
+	isCurrent := s.services == set
+	s.servicesMutex.RUnlock()
+	if !isCurrent {
+		return
+	}
+	ctx, err := context.Background(), s.deactivateServices()
+	if err == nil {
+		err = outdated.ContinueAbove(ctx, s.buildWitnessOptions(), mailbox.ContinueAbove)
+	}
+	if err == nil {
+		err = s.activateServices(ctx, s.store, s.attachSocket)
+	}
+	if err != nil {
+		s.stopServing(err)
+	}
+}
+
+func (s *Server) stopServing(cause error) {
+	s.stopCause.Store(new(fmt.Errorf("stop serving: %w", cause)))
+	s.markDone()
 }

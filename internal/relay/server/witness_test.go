@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -91,7 +92,10 @@ func TestCopyFromBeforeTheGrowthDoesNotStartUntilItIsDetached(t *testing.T) {
 	if _, err := r.startDirectly(); !errors.Is(err, witness.ErrSuperseded) {
 		t.Fatalf("Start returned %v, expected ErrSuperseded", err)
 	}
-	requireNoError(t, server.Detach(r.Config(0).Directory))
+	if err := server.Detach(r.Config(0).Directory); err == nil || !strings.Contains(err.Error(), "--accept-loss") {
+		t.Fatalf("Detach returned %v, expected it to require --accept-loss", err)
+	}
+	requireNoError(t, server.Detach(r.Config(0).Directory, server.AcceptLoss))
 	for range 2 {
 		r.Restart(0)
 		r.waitForNextGeneration()
@@ -166,4 +170,36 @@ func TestOldDiskCopyActsAsARestore(t *testing.T) {
 	if after := r.GetLastCursor(r.login); skipped.UID <= before.UID || after != skipped {
 		t.Errorf("the cursor went from %+v to %+v and %+v, expected one skip", before, skipped, after)
 	}
+}
+
+func TestOldDiskCopySkipsUIDsWhenItsWitnessReturns(t *testing.T) {
+	r := startWitnessedRelay(t)
+	rollBack := r.copyDirectory()
+	submitMails(t, r.Network, r.login, 3)
+	before := r.GetLastCursor(r.login)
+	rollBack()
+	r.Stop(1)
+	r.Restart(0)
+	r.Restart(1)
+	r.WaitUntil("the copy has continued above the generation of its witness", func() bool {
+		r.Clock().Jump(time.Minute)
+		return r.Server(0).ReadWitnessedGeneration(t.Context(), r.API(), r.Domain(1)) > r.generation
+	})
+	if after := r.GetLastCursor(r.login); after.UID <= before.UID {
+		t.Errorf("the cursor went from %+v to %+v, expected a skip", before, after)
+	}
+}
+
+func TestNewStoreWithTheKeysOfThreeNodesServes(t *testing.T) {
+	r := startWitnessedRelay(t)
+	rollBack := r.copyDirectory()
+	r.grow()
+	rollBack()
+	storeDirectory := filepath.Join(r.Config(0).Directory, "store")
+	requireNoError(t, errors.Join(os.RemoveAll(storeDirectory), os.Remove(storeDirectory+".created")))
+	for range 2 {
+		r.Restart(0)
+		r.waitForNextGeneration()
+	}
+	submitMails(t, r.Network, r.CreateAccount(0), 1)
 }

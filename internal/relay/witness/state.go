@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"context"
 	"slices"
 
 	"example.org/vostok/internal/relay/store"
@@ -27,6 +28,20 @@ func loadState(reader store.Reader) (s state, _ error) {
 		s.witnesses = append(s.witnesses, row.ReadString())
 	}
 	return s, row.Finish()
+}
+
+func readState(ctx context.Context, database *store.Store) (s state, _ error) {
+	err := database.View(ctx, func(reader store.Reader) (err error) {
+		s, err = loadState(reader)
+		return err
+	})
+	return s, err
+}
+
+// HasGeneration reports whether the store of reader has ever had a witness.
+func HasGeneration(reader store.Reader) (bool, error) {
+	current, err := loadState(reader)
+	return current.generation > 0, err
 }
 
 func (s *state) save(tx *store.Tx) {

@@ -34,7 +34,7 @@ var retryBackoff = clock.Backoff{Initial: time.Second, Max: 6 * time.Hour}
 
 // ErrSuperseded means that a one-node relay is a copy from before its domain got three nodes.
 var ErrSuperseded = errors.New("this store is a copy from before the relay grew to three nodes, and would serve old data beside them; " +
-	"start the nodes instead or, if they are gone, run `vostok relay node detach --others-are-gone` here")
+	"start the nodes instead or, if they are gone, run `vostok relay node detach --others-are-gone --accept-loss` here")
 
 // Options describe one relay.
 type Options struct {
@@ -96,45 +96,69 @@ func (o Options) isSupersededBy(local state, remote statement) bool {
 	return remote.generation > local.generation && remote.isCluster && !o.IsCluster && !local.isTakingOver
 }
 
-// Check asks the witnesses through getRecord. If the store is an old copy, it returns ErrSuperseded,
-// or calls continueAbove in a transaction, with the UID skip that a later copy has served with.
-func Check(ctx context.Context, options Options, getRecord func(ctx context.Context, domain string, key record.Key) (*record.Record, error),
-	continueAbove func(tx *store.Tx, uidSkip uint64) error) error {
-	var local state
-	err := options.Store.View(ctx, func(reader store.Reader) (err error) {
-		local, err = loadState(reader)
-		return err
+// OutdatedError means that a later copy of a one-node relay's store has served.
+type OutdatedError struct{ newest statement }
+
+func (e *OutdatedError) Error() string {
+	return fmt.Sprintf("a later copy of this store has served, with generation %d", e.newest.generation)
+}
+
+// ContinueAbove adopts the later copy's generation, and calls skipUIDs in the same transaction, with
+// the UID skip that the copy has served with. No service may be using the store.
+func (e *OutdatedError) ContinueAbove(ctx context.Context, options Options, skipUIDs func(tx *store.Tx, uidSkip uint64) error) error {
+	options.Logger.Warn("a later copy of this store has served; continuing as after a restore", "newest_generation", e.newest.generation)
+	return options.Store.Update(ctx, func(tx *store.Tx) error {
+		local, err := loadState(tx)
+		if err != nil {
+			return err
+		}
+		local.generation = max(local.generation, e.newest.generation)
+		local.save(tx)
+		return skipUIDs(tx, e.newest.uidSkip)
 	})
+}
+
+// Check asks the witnesses through getRecord, and returns ErrSuperseded or an OutdatedError if the store
+// is an old copy. It waits only for the first witness that is not behind the store, so a silent one
+// delays no start. [Publisher.Run] hears the others.
+func Check(ctx context.Context, options Options, getRecord func(ctx context.Context, domain string, key record.Key) (*record.Record, error)) error {
+	local, err := readState(ctx, options.Store)
 	if local.addWitnesses(options.KnownRelays); err != nil || len(local.witnesses) == 0 {
 		return err
 	}
-	requestCtx, cancel := context.WithTimeout(ctx, options.CheckTimeout)
-	defer cancel()
-	records, errs := make([]*record.Record, len(local.witnesses)), make([]error, len(local.witnesses))
+	type answer struct {
+		sealed *record.Record
+		err    error
+	}
+	answers := make(chan answer, len(local.witnesses))
 	var requests sync.WaitGroup
-	for index, domain := range local.witnesses {
-		requests.Go(func() { records[index], errs[index] = getRecord(requestCtx, domain, options.GetRecordKey()) })
+	defer requests.Wait()
+	ctx, cancel := context.WithTimeout(ctx, options.CheckTimeout)
+	defer cancel()
+	for _, domain := range local.witnesses {
+		requests.Go(func() {
+			sealed, err := getRecord(ctx, domain, options.GetRecordKey())
+			answers <- answer{sealed, err}
+		})
 	}
-	if requests.Wait(); !slices.Contains(errs, nil) {
-		options.Logger.Warn("no other relay has confirmed that this store is the newest copy; starting anyway", "error", errors.Join(errs...))
-	}
-	var newest statement
-	for _, sealed := range records {
-		if opened := options.openStatement(sealed); opened.generation > newest.generation {
-			newest = opened
+	var errs []error
+	for range local.witnesses {
+		next := <-answers
+		switch remote := options.openStatement(next.sealed); {
+		case next.err != nil:
+			errs = append(errs, next.err)
+		case options.isSupersededBy(local, remote):
+			return ErrSuperseded
+		case remote.generation > local.generation:
+			return &OutdatedError{remote}
+		case remote.generation == local.generation:
+			return nil
 		}
 	}
-	if options.isSupersededBy(local, newest) {
-		return ErrSuperseded
-	} else if newest.generation <= local.generation {
-		return nil
+	if len(errs) == len(local.witnesses) {
+		options.Logger.Warn("no other relay has confirmed that this store is the newest copy; starting anyway", "error", errors.Join(errs...))
 	}
-	options.Logger.Warn("a later copy of this store has served; continuing as after a restore", "generation", local.generation, "newest_generation", newest.generation)
-	return options.Store.Update(ctx, func(tx *store.Tx) error {
-		local.generation = newest.generation
-		local.save(tx)
-		return continueAbove(tx, newest.uidSkip)
-	})
+	return nil
 }
 
 // Publisher keeps the record current while the relay serves.
@@ -142,6 +166,8 @@ type Publisher struct {
 	Options
 	// UIDSkip is the skip with which the relay serves.
 	UIDSkip uint64
+	// OverwritesRecords makes Run continue above any other copy's generation without an error.
+	OverwritesRecords bool
 	// Exchange runs record operations on other relays.
 	Exchange func(context.Context, []api.RecordOperation) []api.RecordResult
 	// SuggestRelays returns candidates for witnesses.
@@ -149,7 +175,7 @@ type Publisher struct {
 }
 
 // Run publishes a new generation now, and then every renewalInterval. It returns nil when ctx ends, and
-// ErrSuperseded if a witness that Check has missed shows that the relay must stop.
+// ErrSuperseded or an OutdatedError if a witness that Check has missed shows that the store is an old copy.
 func (p *Publisher) Run(ctx context.Context) error {
 	var silent []string
 	var newestGeneration uint64
@@ -159,7 +185,7 @@ func (p *Publisher) Run(ctx context.Context) error {
 		if err == nil {
 			silent, newestGeneration, err = p.publish(ctx, local, next)
 		}
-		if errors.Is(err, ErrSuperseded) {
+		if _, isOutdated := errors.AsType[*OutdatedError](err); isOutdated || errors.Is(err, ErrSuperseded) {
 			return err
 		}
 		if err != nil && ctx.Err() == nil {
@@ -177,13 +203,14 @@ func (p *Publisher) Run(ctx context.Context) error {
 
 // beginGeneration commits a generation above newestGeneration, and replaces the silent witnesses. It
 // commits nothing while there is no witness.
-func (p *Publisher) beginGeneration(ctx context.Context, newestGeneration uint64, silent []string) (local state, _ error) {
+func (p *Publisher) beginGeneration(ctx context.Context, newestGeneration uint64, silent []string) (state, error) {
 	isSilent := func(domain string) bool { return slices.Contains(silent, domain) }
 	candidates := slices.DeleteFunc(slices.Concat(p.KnownRelays, p.SuggestRelays()), isSilent)
-	if len(candidates)+len(silent) == 0 {
-		return local, nil
+	local, err := readState(ctx, p.Store)
+	if err != nil || len(local.witnesses)+len(candidates) == 0 {
+		return local, err
 	}
-	err := p.Store.Update(ctx, func(tx *store.Tx) (err error) {
+	err = p.Store.Update(ctx, func(tx *store.Tx) (err error) {
 		if local, err = loadState(tx); err != nil {
 			return err
 		}
@@ -215,13 +242,15 @@ func (p *Publisher) publish(ctx context.Context, local state, deadline time.Time
 		for index, result := range p.Exchange(ctx, operations) {
 			switch remote := p.openStatement(result.Record); {
 			case result.Error == nil:
-			// This generation is the store's own, so the same one from a cluster is a later one.
+			case remote.generation < local.generation:
+				silent = append(silent, operations[index].Relay)
+			case p.IsCluster || p.OverwritesRecords:
+				newestGeneration, p.UIDSkip = max(newestGeneration, remote.generation), max(p.UIDSkip, remote.uidSkip)
+			// This generation is the store's own, so another record with the same one is from a later copy.
 			case p.isSupersededBy(state{generation: local.generation - 1, isTakingOver: local.isTakingOver}, remote):
 				return nil, 0, ErrSuperseded
-			case remote.generation >= local.generation:
-				newestGeneration, p.UIDSkip = max(newestGeneration, remote.generation), max(p.UIDSkip, remote.uidSkip)
 			default:
-				silent = append(silent, operations[index].Relay)
+				return nil, 0, &OutdatedError{remote}
 			}
 		}
 		if newestGeneration > 0 {

@@ -9,9 +9,60 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/relay/store"
 )
+
+// createOptions returns the options of a relay whose store has local. Its check has no effective timeout.
+func createOptions(t *testing.T, local state) Options {
+	database, err := store.Open("store", store.Options{FS: vfs.NewMem()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = database.Close() })
+	if err := database.Update(t.Context(), func(tx *store.Tx) error {
+		local.save(tx)
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return Options{
+		Store: database, Domain: "relay.test", Secret: []byte("secret"), CheckTimeout: time.Hour, Clock: clock.System(), Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+func TestCheckWaitsOnlyForTheFirstWitnessThatIsNotBehind(t *testing.T) {
+	for _, generation := range []uint64{5, 6} {
+		options := createOptions(t, state{generation: 5, witnesses: []string{"silent.test", "restored.test", "current.test"}})
+		restoredAnswered := make(chan struct{})
+		err := Check(t.Context(), options, func(ctx context.Context, domain string, _ record.Key) (*record.Record, error) {
+			remote := statement{generation: generation}
+			switch domain {
+			case "silent.test":
+				<-ctx.Done()
+				return nil, ctx.Err()
+			case "restored.test":
+				defer close(restoredAnswered)
+				remote.generation = 4
+			default:
+				<-restoredAnswered
+			}
+			sealed, err := options.sealStatement(remote)
+			return &sealed, err
+		})
+		if _, isOutdated := errors.AsType[*OutdatedError](err); isOutdated != (generation == 6) || !isOutdated && err != nil {
+			t.Errorf("Check returned %v for generation 5 in the store and %d on a witness", err, generation)
+		}
+	}
+}
+
+func TestPinnedWitnessGetsEachGenerationWithoutAKnownRelay(t *testing.T) {
+	publisher := Publisher{Options: createOptions(t, state{generation: 5, witnesses: []string{"witness.test"}}), SuggestRelays: func() []string { return nil }}
+	if local, err := publisher.beginGeneration(t.Context(), 0, nil); err != nil || local.generation != 6 || len(local.witnesses) != 1 {
+		t.Errorf("beginGeneration returned %+v and %v, expected generation 6 and the pinned witness", local, err)
+	}
+}
 
 func TestOnlyAGreaterGenerationOfTheSameRelayAffectsAStart(t *testing.T) {
 	const localGeneration = 5
@@ -30,30 +81,18 @@ func TestOnlyAGreaterGenerationOfTheSameRelayAffectsAStart(t *testing.T) {
 		"domain with the same key": {remote: statement{generation: 6, isCluster: true}, editSigner: func(o *Options) { o.Domain = "other.test" }},
 	} {
 		t.Run(name, func(t *testing.T) {
-			database, err := store.Open("store", store.Options{FS: vfs.NewMem()})
-			if err != nil {
-				t.Fatal(err)
-			}
-			t.Cleanup(func() { _ = database.Close() })
-			options := Options{Store: database, Domain: "relay.test", Secret: []byte("secret"), CheckTimeout: time.Minute, Logger: slog.New(slog.DiscardHandler)}
+			options := createOptions(t, state{localGeneration, []string{"witness.test"}, test.isTakingOver})
 			signer := options
 			if test.editSigner != nil {
 				test.editSigner(&signer)
 			}
-			sealed, sealErr := signer.sealStatement(test.remote)
-			if err := errors.Join(sealErr, database.Update(t.Context(), func(tx *store.Tx) error {
-				(&state{localGeneration, []string{"witness.test"}, test.isTakingOver}).save(tx)
-				return nil
-			})); err != nil {
+			sealed, err := signer.sealStatement(test.remote)
+			if err != nil {
 				t.Fatal(err)
 			}
-			isContinued := false
-			err = Check(t.Context(), options, func(context.Context, string, record.Key) (*record.Record, error) { return &sealed, nil },
-				func(*store.Tx, uint64) error {
-					isContinued = true
-					return nil
-				})
-			if errors.Is(err, ErrSuperseded) != test.isRefused || !test.isRefused && err != nil || isContinued != test.isContinued {
+			err = Check(t.Context(), options, func(context.Context, string, record.Key) (*record.Record, error) { return &sealed, nil })
+			_, isContinued := errors.AsType[*OutdatedError](err)
+			if errors.Is(err, ErrSuperseded) != test.isRefused || !test.isRefused && !isContinued && err != nil || isContinued != test.isContinued {
 				t.Errorf("Check returned %v and skipped UIDs: %v, expected a refusal: %v and a skip: %v", err, isContinued, test.isRefused, test.isContinued)
 			}
 		})
