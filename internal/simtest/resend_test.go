@@ -23,6 +23,10 @@ func TestLosslessFaultCausesNoResendAndNoQuery(t *testing.T) {
 		"long outage of the recipients' relay": {"", "kill other for=25m"},
 		"restart of the sender's relay":        {"", "kill new for=5s"},
 		"election":                             {"nodes=3", "kill other.leader for=1m"},
+		"paused leader":                        {"nodes=3", "pause other.leader for=1m"},
+		"power loss of the leader":             {"nodes=3", "power_loss other.leader for=1m"},
+		"empty disk of the leader":             {"nodes=3", "erase other.leader"},
+		"restart of all nodes":                 {"nodes=3", "kill other for=5s"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			text := &strings.Builder{}
@@ -52,6 +56,24 @@ func TestLosslessFaultCausesNoResendAndNoQuery(t *testing.T) {
 				t.Errorf("the fault caused %d queried IDs, %d uploads and %d resends, expected none", queryCount, uploadCount, countResends(summary))
 			}
 		})
+	}
+}
+
+// The faults meet batches that are in flight, and queries for their receipts.
+func TestElectionsDuringChatCauseNoResend(t *testing.T) {
+	const messageCount = 120
+	text := &strings.Builder{}
+	text.WriteString("relay home nodes=3\nrelay other nodes=3\nrelay spare\nuser alice home\nuser bob other offline\nuser carol other\ncontacts alice bob\ncontacts alice carol\n")
+	for index := range messageCount {
+		sentAt := time.Minute + time.Duration(index)*time.Second
+		fmt.Fprintf(text, "%v send alice %s\n", sentAt, []string{"bob", "carol"}[index%2])
+		if round := index / 20; index%20 == 10 {
+			fmt.Fprintf(text, "%v %s other.leader for=8s\n", sentAt+time.Duration(round)*30*time.Millisecond, []string{"kill", "pause", "power_loss"}[round%3])
+		}
+	}
+	summary := RunText(t, text.String(), Options{}).Summary
+	if summary.Promises.Drain.Checked != messageCount || countResends(summary) != 0 {
+		t.Errorf("%d messages caused %d resends, expected %d without any", summary.Promises.Drain.Checked, countResends(summary), messageCount)
 	}
 }
 

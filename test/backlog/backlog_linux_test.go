@@ -67,6 +67,17 @@ func buildMailboxLogin(index int) api.Credentials {
 	return buildLogin(1+index%destinationCount, index/destinationCount)
 }
 
+func seedAccounts(ctx context.Context, config server.Config, relayIndex, accountCount int) error {
+	return server.Seed(ctx, config, func(yield func(server.Credentials) bool) {
+		for index := range accountCount {
+			login := buildLogin(relayIndex, index)
+			if !yield(server.Credentials{Address: login.Address.String(), Password: login.Password}) {
+				return
+			}
+		}
+	})
+}
+
 // createRelays returns relays that have accounts and are not yet started.
 func createRelays(b *testing.B, count int, replicated ...string) *localnet.Network {
 	options := localnet.Options{Directory: b.TempDir(), Executable: executable, Replicated: replicated}
@@ -74,14 +85,7 @@ func createRelays(b *testing.B, count int, replicated ...string) *localnet.Netwo
 		options.Domains = append(options.Domains, buildLogin(index, 0).Address.Domain())
 	}
 	options.Seed = func(ctx context.Context, config server.Config) error {
-		return server.Seed(ctx, config, func(yield func(server.Credentials) bool) {
-			for index := 0; index <= ownerCount; index++ {
-				login := buildLogin(slices.Index(options.Domains, config.Domain), index)
-				if !yield(server.Credentials{Address: login.Address.String(), Password: login.Password}) {
-					return
-				}
-			}
-		})
+		return seedAccounts(ctx, config, slices.Index(options.Domains, config.Domain), ownerCount+1)
 	}
 	processes, err := localnet.Create(b.Context(), options)
 	requireNoError(b, err)
