@@ -13,19 +13,31 @@ import (
 
 var foundCount = counter.New("release_found", "Updates that a holder did not send, because a query found them at the destination.")
 
-// mayRepeat reports whether another holder may have made deliveries that no progress record shows.
-// A holder that is first and has its lease never asks, so a release without faults costs no query.
-func (t *task) mayRepeat(now time.Time) bool {
+// mayRepeat reports whether target may have the update although no progress record shows that: from another
+// holder, or from an attempt that failed after its batch had left. The first attempt of a holder that is
+// first and has its lease never asks, so a release without faults costs no query.
+func (t *task) mayRepeat(target destination, now time.Time) bool {
 	u := t.upload
-	return u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && now.Sub(u.holdEnd) >= StandbyDelay
+	return u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && now.Sub(u.holdEnd) >= StandbyDelay || !target.retryAt.IsZero()
 }
 
-// findStoredRecipients asks the destinations about the recipients that canQueue admits, and returns the
+func (t *task) mayRepeatAny(now time.Time) bool {
+	for target := range t.upload.iterateDestinations {
+		if t.mayRepeat(*target, now) {
+			return true
+		}
+	}
+	return false
+}
+
+// findStoredRecipients asks the destinations about the recipients that canQueue admits and mayRepeat selects, and returns the
 // delivery tags of those that they have. Any other answer, or none, leaves a recipient to be sent.
-func (s *Service) findStoredRecipients(ctx context.Context, u *upload, canQueue isOpenFunc, now time.Time) release.TagSet {
-	var stored []release.Tag
+func (s *Service) findStoredRecipients(ctx context.Context, t *task, canQueue isOpenFunc, now time.Time) release.TagSet {
+	u, stored := t.upload, []release.Tag(nil)
 	for _, entry := range u.groups {
-		entry.destinations = slices.DeleteFunc(slices.Clone(entry.destinations), func(target destination) bool { return !target.isReady(canQueue, now) })
+		entry.destinations = slices.DeleteFunc(slices.Clone(entry.destinations), func(target destination) bool {
+			return !t.mayRepeat(target, now) || !target.isReady(canQueue, now)
+		})
 		if len(entry.destinations) == 0 || ctx.Err() != nil {
 			continue
 		}
