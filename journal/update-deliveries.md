@@ -19,7 +19,8 @@ The holders and their lease still deliver the first copy. From its confirmation 
 | How does the salt enter it? | As an input of the HMAC | Replaced. After a hidden move, every contact repeated the updates that the mover had fetched. |
 | | As the key of a second hash | Chosen. The mover converts their fetched IDs, and the former relay cannot. It works for the first hidden move only, because the mover cannot undo a salt. |
 | When does a holder query before it sends? | Always | Not built: a query per delivery in a move without faults. |
-| | As a standby, after a takeover or a forced release, or late without a lease | Chosen. The checker's exemption for repeats after a holder's outage applied to 8 of 300 generated schedules before, and to 0 of 500 after. |
+| | As a standby, after a takeover or a forced release, or late without a lease | Chosen. The checker exempted 8 repeats after a holder's outage in 300 generated schedules before, and none in 500 after. With a later generator it exempts 7 in 200. |
+| | Also after each long outage of a destination | Not built. It would spare one copy if that destination is the standby's own relay, and cost a query per held update whenever a large relay returns. |
 | A receipt whose relay is down | Query and look up at once | Replaced. Each restart of a large relay would cause a lookup per contact. |
 | | Wait 5 minutes under `run`, but not in `sync` | Chosen |
 | A contact's former relay fails while a further change is held | Send the new address with that change | The earlier rule. The contact waited 32 minutes. |
