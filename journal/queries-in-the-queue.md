@@ -49,3 +49,17 @@ tried it before. A wrong `down` is harmless: it makes no device resend to a list
 A new version byte in the old frame would not do: an earlier release calls that malformed, and the sender retries for ever. Batches have new
 frame types, so both sides answer *unsupported* and fall back to `/mxdeliv`. That route is kept for only a minute, because mail without
 an ID to a relay that has upgraded is sent again later.
+
+## Measurements
+
+The machine had a load average of 50 to 270 on 32 cores, so only large differences would show. Old and new ran alternately.
+
+| | `8252bf8` | New |
+|---|---|---|
+| `BenchmarkMesh/release=5s`, CPU-µs per delivery, with IDs at `8d8a3a4` | 79, 98, 106 | 86, 82, 114 |
+| `scenarios/flood` cut to 30 relays and 3,000 accounts, deliveries per relay CPU-second, at `615d31f` | 10,624, 11,197, 9,919 | 9,265, 11,792, 9,918 |
+| Probes in that flood | 740 | 411 |
+| IDs that relays asked each other about, for 210,864 deliveries and 411 chat messages | | 339 to 346 |
+
+Neither pair differs by more than its own spread. In the profiles of the flood, `POST /deliveries` has 0.4% of the relays' CPU time, where `/progress` had 0.1%.
+The full flood was not run.
