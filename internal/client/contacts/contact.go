@@ -86,8 +86,8 @@ type ImportResult struct {
 // ImportContacts stores the contacts of a vCard file, in one transaction. An
 // unusable card blocks no other. A contact counts as seen at the card's REV, or
 // else now. A card with an older relay list leaves the stored list as it is, and no
-// card replaces a name that the user gave. The file may instead hold one OpenPGP key
-// or the revocation of a contact's key.
+// card replaces a name that the user gave. The file may instead hold OpenPGP keys
+// and revocations of contacts' keys.
 func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 	cards, cardErrors, err := vcard.Parse(reader)
 	if err != nil {
@@ -102,7 +102,10 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 		var fingerprints []profile.Fingerprint
 		for _, card := range cards {
 			if card.Revocation != nil {
-				if card.Certificate, err = verifyRevocation(tx, *card.Revocation); err != nil {
+				if card.Certificate, err = verifyRevocation(tx, *card.Revocation); errors.Is(err, ErrContactNotFound) && len(cards) > 1 {
+					result.Rejected = append(result.Rejected, err)
+					continue
+				} else if err != nil {
 					return err
 				}
 			}
@@ -116,6 +119,10 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 			}
 			contact, err := c.MergeCertificate(tx, card.Certificate, SourceVCard, func(contact *store.Contact) {
 				setCardName(contact, profile.NormalizeName(card.Name))
+				if merged, err := cert.ParseTrusted(contact.Certificate); err == nil && merged.HasRevokedAddress(card.Address) {
+					// The card is older than the stored key. Without another User ID, the address stays.
+					_, card.Address, _ = cert.SplitUserID(merged.UserID())
+				}
 				// In a tie with a message, the card wins.
 				c.ApplyDescription(contact, Description{Address: card.Address, Date: seenAt.Add(time.Millisecond)})
 				if contact.IsDeleted() {

@@ -86,7 +86,7 @@ func (c *Certificate) RelayList() RelayList { return c.relayList }
 // PrimaryKey returns the primary key.
 func (c *Certificate) PrimaryKey() *packet.PublicKey { return c.primary }
 
-// UserID returns the User ID with the newest self-signature, or "".
+// UserID returns the one User ID that the certificate retains, which is not revoked, or "".
 func (c *Certificate) UserID() string { return string(c.userID) }
 
 // SupportsSEIPDv2 reports whether the holder advertises version 2 of the
@@ -116,7 +116,7 @@ func Merge(stored, incoming *Certificate) (result *Certificate, changed bool, er
 	}
 	parts := stored.components
 	parts.addDirect(incoming.direct, incoming.relayList)
-	parts.addCertification(incoming.userID, incoming.certification)
+	parts.mergeUserIDs(&incoming.components)
 	parts.revocation = selectStricter(parts.revocation, incoming.revocation)
 	for _, candidate := range incoming.subkeys {
 		parts.addSubkey(candidate)
@@ -133,6 +133,11 @@ func (c *components) encode(includeUserID bool) []byte {
 	output = c.direct.appendTo(c.revocation.appendTo(output))
 	if includeUserID && c.certification != nil {
 		output = c.certification.appendTo(pgppacket.Append(output, pgppacket.TagUserID, c.userID))
+	}
+	for _, revoked := range c.revokedUserIDs {
+		if includeUserID {
+			output = revoked.revocation.appendTo(pgppacket.Append(output, pgppacket.TagUserID, revoked.text))
+		}
 	}
 	for _, entry := range c.subkeys {
 		output = entry.appendTo(output)

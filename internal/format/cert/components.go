@@ -35,7 +35,9 @@ type components struct {
 	relayList     RelayList
 	userID        []byte
 	certification *signature
-	subkeys       []subkey
+	// revokedUserIDs keeps an older copy of the key from restoring them. It is sorted newest first.
+	revokedUserIDs []userIDCandidate
+	subkeys        []subkey
 }
 
 // signature keeps the packet body beside the parsed form, so that encoding
@@ -90,12 +92,6 @@ func (c *components) addDirect(candidate *signature, list RelayList) {
 		c.direct, c.relayList = candidate, list
 	case c.relayList.Version == 0:
 		c.direct = selectNewer(c.direct, candidate)
-	}
-}
-
-func (c *components) addCertification(userID []byte, candidate *signature) {
-	if selectNewer(c.certification, candidate) != c.certification {
-		c.userID, c.certification = userID, candidate
 	}
 }
 

@@ -86,9 +86,7 @@ func (p *parser) readPackets(data []byte) error {
 		}
 	}
 	p.setSubject(pgppacket.Packet{})
-	if best := p.userIDs.selectBest(); best != nil {
-		p.parts.addCertification(best.text, best.certification)
-	}
+	p.parts.setUserIDs(p.userIDs, p.userIDs.selectBest())
 	if p.parts.direct == nil && p.parts.certification == nil && p.parts.revocation == nil && len(p.parts.subkeys) == 0 {
 		return errors.New("no valid self-signature")
 	}
@@ -179,10 +177,10 @@ func (p *parser) readSignature(encoded pgppacket.Packet) error {
 		}
 	case packet.SigTypeGenericCert, packet.SigTypePersonaCert, packet.SigTypeCasualCert, packet.SigTypePositiveCert, packet.SigTypeCertificationRevocation:
 		if p.subject.Tag == pgppacket.TagUserID && (!p.verify || primary.VerifyUserIdSignature(string(p.subject.Body), primary, parsed) == nil) {
-			if userID := p.userIDs.getCandidate(p.subject.Body); parsed.SigType == packet.SigTypeCertificationRevocation {
-				userID.revocation = selectNewer(userID.revocation, candidate)
+			if parsed.SigType == packet.SigTypeCertificationRevocation {
+				p.userIDs.addCandidate(userIDCandidate{text: p.subject.Body, revocation: candidate})
 			} else {
-				userID.certification = selectNewer(userID.certification, candidate)
+				p.userIDs.addCandidate(userIDCandidate{text: p.subject.Body, certification: candidate})
 			}
 		}
 	case packet.SigTypeSubkeyBinding:

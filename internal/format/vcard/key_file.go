@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"strings"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/pgppacket"
 )
@@ -62,18 +60,9 @@ func parseKeyEntry(data []byte) (card Card, err error) {
 	if card.Certificate, err = parseCertificate(data); err != nil {
 		return card, err
 	}
-	card.Name, card.Address, err = parseUserID(card.Certificate.UserID())
-	if err != nil && len(card.Certificate.RelayList().Addresses) == 0 {
-		return card, fmt.Errorf("the key has no relay list and its User ID has no address: %w", err)
+	card.Name, card.Address, err = cert.SplitUserID(card.Certificate.UserID())
+	if card.Name = sanitizeName(card.Name); err != nil && len(card.Certificate.RelayList().Addresses) == 0 {
+		return card, fmt.Errorf("key %s has no relay list and its User ID has no address: %w", card.Certificate.Fingerprint(), err)
 	}
 	return card, nil
-}
-
-func parseUserID(userID string) (string, address.Address, error) {
-	name, email, hasName := strings.Cut(userID, "<")
-	if !hasName {
-		name, email = "", name
-	}
-	parsed, err := address.Parse(strings.TrimSuffix(strings.TrimSpace(email), ">"))
-	return sanitizeName(name), parsed, err
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/cert"
 )
 
 const quotedPrintable = "QUOTED-PRINTABLE"
@@ -100,7 +101,7 @@ func readEmail(fields govcard.Card, userID string) (address.Address, error) {
 	if len(emails) == 0 {
 		return "", cmp.Or(firstError, errors.New("the property is missing"))
 	}
-	if _, named, _ := parseUserID(userID); slices.Contains(emails, named) {
+	if _, named, _ := cert.SplitUserID(userID); slices.Contains(emails, named) {
 		return named, nil
 	}
 	return emails[0], nil
