@@ -19,4 +19,18 @@ The signed form is not the only transport, because a login also creates an accou
 
 **A risk that we took.** Any newer `active` now reopens a retired address. A device that has missed a move can do that, but it also fetches the address, and the merge starts a new drain.
 
-**What remains.** A relay that has lost a drain, or its end, has no copy of it until a device connects. A device that was offline for the whole drain has counted no timeout, and so sends its request to whoever has the domain by then.
+**What remains.** A relay that has lost a drain, or its end, has no copy of it until a device connects.
+
+## A device that misses the whole drain
+
+Such a device had counted no timeout, so it sent its targets to whoever had the domain by then. A test with an empty relay at that domain showed it for the mover, and for siblings with and without knowledge of the move.
+
+| Option | Result |
+|---|---|
+| End the drain by the device's clock | A clock that is 40 days ahead would end a running drain, and a relay that returns late would get none. |
+| Ask for the proof before each request | The IMAP login comes first. An ordinary relay creates the account at that login, and then has the key for a valid proof. |
+| Treat the drain as timed out when the profile is opened or saved | Chosen. The mailbox leaves every list of routes before any connection, and the existing proof resumes it, so a wrong clock costs one request. |
+
+A stock relay can give no proof, so the device goes on fetching it, and sends it no more requests. For the same reason its last fetch waits for no answer on port 443.
+
+What remains: a later owner gets the old password at the last fetch, which opens nothing any more. A domain that changes hands during the 30 days is not noticed, and a stock relay's domain stays a fallback for submissions while it is fetched.

@@ -124,7 +124,22 @@ func (c *Service) ReconcileDrains(ctx context.Context, force bool) (time.Time, e
 	return clock.Earliest(nextRequest, nextCheck), err
 }
 
+// VerifyOverdueDrains precedes a fetch. It asks the relays whose drains should have ended while the device was away for their proof.
+func (c *Service) VerifyOverdueDrains(ctx context.Context) error {
+	if _, err := c.Records.ExpireDrains(ctx); err != nil {
+		return err
+	}
+	a, due, _, err := c.listDue(false)
+	due = slices.DeleteFunc(due, func(obligation Obligation) bool {
+		return obligation.Goal.State != ledger.AddressRetired || obligation.Drain.Failure.Count > 0
+	})
+	return errors.Join(err, c.requestDrains(ctx, a, due))
+}
+
 func (c *Service) sendDueRequests(ctx context.Context, force bool) (next time.Time, err error) {
+	if _, err := c.Records.ExpireDrains(ctx); err != nil {
+		return next, err
+	}
 	if _, due, next, err := c.listDue(force); err != nil || len(due) == 0 {
 		return next, err
 	}
@@ -137,19 +152,23 @@ func (c *Service) sendDueRequests(ctx context.Context, force bool) (next time.Ti
 		return time.Time{}, err
 	}
 	a, due, _, err := c.listDue(force)
-	requestErrors := make([]error, len(due))
-	var requests sync.WaitGroup
-	for index, obligation := range due {
-		requests.Go(func() { requestErrors[index] = c.requestDrain(ctx, a, obligation) })
-	}
-	requests.Wait()
-	if err := errors.Join(append(requestErrors, err)...); err != nil {
+	if err := errors.Join(err, c.requestDrains(ctx, a, due)); err != nil {
 		return time.Time{}, fmt.Errorf("record drain: %w", err)
 	}
 	if _, due, next, err = c.listDue(false); len(due) > 0 {
 		next = c.Clock.Now()
 	}
 	return next, err
+}
+
+func (c *Service) requestDrains(ctx context.Context, a *announce.Account, due []Obligation) error {
+	requestErrors := make([]error, len(due))
+	var requests sync.WaitGroup
+	for index, obligation := range due {
+		requests.Go(func() { requestErrors[index] = c.requestDrain(ctx, a, obligation) })
+	}
+	requests.Wait()
+	return errors.Join(requestErrors...)
 }
 
 func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligation Obligation) error {
@@ -191,6 +210,9 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 }
 
 func (c *Service) sendRequest(ctx context.Context, obligation Obligation) (api.DrainStatus, error) {
+	if obligation.Drain.IsFetchOnly && obligation.Goal.State == ledger.AddressDraining {
+		return api.DrainStatus{}, api.ErrUnsupported
+	}
 	ctx, cancel := context.WithTimeout(ctx, obligation.RequestTimeout)
 	defer cancel()
 	switch obligation.Goal.State {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ import (
 // drainingBackoff replaces profile.RetryBackoff for a draining mailbox, whose relay
 // may be permanently down.
 var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
+
+var errOverdueDrain = errors.New("a drain should have ended while this device was offline")
 
 // follower does the work of Run on one mailbox: it stores mail as it arrives,
 // and acknowledges it.
@@ -167,6 +170,11 @@ func (f *follower) followMailbox(ctx context.Context) {
 // followSession follows the mailbox on one connection until that fails.
 func (f *follower) followSession(ctx context.Context) error {
 	c := f.client
+	if f.isDraining.Load() { // The machine may have been suspended for the whole drain.
+		if hasChanged, err := c.Records.ExpireDrains(ctx); err != nil || hasChanged {
+			return cmp.Or(err, errOverdueDrain)
+		}
+	}
 	reader, err := c.openMailbox(ctx, f.mailbox)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay/relaytest"
 )
 
 // The backup is older than the move, so the restored relay has an active address that nobody fetches.
@@ -63,7 +64,7 @@ func TestDeviceRetiresItsFormerAddressAgainAfterARestore(t *testing.T) {
 
 func TestLaterOwnerOfAFormerDomainGetsNoList(t *testing.T) {
 	relays, _, bob := startChat(t, 3)
-	former, directory := bob.getFirstLogin().Address, relays.Config(1).Directory
+	former := bob.getFirstLogin().Address
 	relays.Stop(1)
 	bob.moveTo(2)
 	waitForDrain := func(description string, hasTimedOut bool) {
@@ -79,11 +80,75 @@ func TestLaterOwnerOfAFormerDomainGetsNoList(t *testing.T) {
 		relays.Clock().Jump(6 * 24 * time.Hour)
 		return relays.GetStatus(2).QueuedDeliveries == 0
 	})
-	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "store")), os.RemoveAll(filepath.Join(directory, server.StoreMarkerName))))
-	relays.Restart(1)
+	restartWithEmptyStore(t, relays, 1)
 	waitForDrain("the new server has answered", false)
 	syncDevices(bob, bob)
 	if status := relays.GetStatus(1); status.Drains != 0 {
 		t.Errorf("the later owner has %d drains, expected 0", status.Drains)
+	}
+}
+
+// restartWithEmptyStore gives the domain of a stopped relay to a new server.
+func restartWithEmptyStore(t *testing.T, relays *relaytest.Network, relayIndex int) {
+	t.Helper()
+	directory := relays.Config(relayIndex).Directory
+	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "store")), os.RemoveAll(filepath.Join(directory, server.StoreMarkerName))))
+	relays.Restart(relayIndex)
+}
+
+func TestDeviceThatMissedTheWholeDrainGivesALaterOwnerNoList(t *testing.T) {
+	for _, returning := range []string{"mover", "informed sibling", "uninformed sibling"} {
+		for firstCall, call := range map[string]func(*testDevice){
+			"sync": func(d *testDevice) { _ = d.Sync(d.t.Context()) }, // An uninformed sibling may fail at its former address.
+			"status": func(d *testDevice) {
+				_, err := d.GetStatus(d.t.Context())
+				requireNoError(d.t, err)
+			},
+		} {
+			t.Run(returning+"/"+firstCall, func(t *testing.T) {
+				relays, _, bob := startChat(t, 3)
+				sibling := bob.linkSibling()
+				syncDevices(sibling, bob)
+				bob.moveTo(2)
+				device := sibling
+				switch returning {
+				case "mover":
+					device = bob
+				case "informed sibling":
+					syncDevices(sibling, sibling)
+				}
+				relays.WaitUntilSettled()
+				relays.Stop(1)
+				relays.Clock().Jump(40 * 24 * time.Hour)
+				restartWithEmptyStore(t, relays, 1)
+				call(device)
+				for range 3 {
+					_ = device.Sync(t.Context()) // The assertion on the addresses covers a lasting failure.
+					relays.Clock().Jump(time.Hour)
+				}
+				status, err := device.GetStatus(t.Context())
+				requireNoError(t, err)
+				if drainCount := relays.GetStatus(1).Drains; drainCount != 0 || len(status.Drains) != 0 || status.Addresses[0].Domain() != relays.Domain(2) {
+					t.Errorf("the later owner has %d drains, expected 0; the device has the addresses %v and the drains %+v", drainCount, status.Addresses, status.Drains)
+				}
+			})
+		}
+	}
+}
+
+func TestFirstSyncAfterTheWholeDrainStartsItOnARelayThatHasReturned(t *testing.T) {
+	relays, alice, bob := startChat(t, 3)
+	relays.Stop(1)
+	bob.moveTo(2)
+	relays.WaitUntil("the mailed order has expired", func() bool {
+		relays.Clock().Jump(40 * 24 * time.Hour)
+		return relays.GetStatus(2).QueuedDeliveries == 0
+	})
+	relays.Restart(1)
+	alice.sendText(bob, "to the former address", chat.MessageStateSubmitted)
+	relays.WaitUntilSettled()
+	bob.syncAndExpectInbox("to the former address")
+	if drainCount := relays.GetStatus(1).Drains; drainCount != 1 {
+		t.Errorf("the former relay has %d drains, expected 1", drainCount)
 	}
 }

@@ -118,6 +118,9 @@ type DrainStatus struct {
 // fails, it reports the failure in Status.Problem and counts every contact as pending
 // that is not known to be reached.
 func (c *Client) GetStatus(ctx context.Context) (Status, error) {
+	if _, err := c.Records.ExpireDrains(ctx); err != nil {
+		return Status{}, err
+	}
 	requestCtx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
 	defer cancel()
 	var inspected inspection

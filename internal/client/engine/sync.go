@@ -53,6 +53,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	defer c.HTTPTransport.CloseIdleConnections()
 	pass := c.newFetchPass(&profile.SkipList{SkipsStragglers: true})
 	ctx = context.WithValue(profile.WithSkipList(ctx, pass.skipped), refreshedKey{}, true)
+	c.LogFailure(ctx, "verify overdue drains", c.Drains.VerifyOverdueDrains(ctx))
 	if err := c.Devices.CheckDeviceLinked(ctx); err != nil {
 		// The other devices may have been removed too, which links this one again.
 		if c.refreshAccount(ctx) != nil {
@@ -237,6 +238,9 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 	}
 	if last := c.refreshedAt.Load(); last != nil && time.Since(*last) < sendRefreshInterval && timeout == sendRefreshTimeout {
 		return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
+	}
+	if _, err := c.Records.ExpireDrains(ctx); err != nil {
+		return ctx, err
 	}
 	var facts ledger.Facts
 	mailboxes, err := profile.Read(c.Profile, func(tx *store.Tx) (_ []store.Mailbox, err error) {

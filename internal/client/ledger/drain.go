@@ -46,6 +46,8 @@ type Drain struct {
 	OrderedVersion uint32 `json:"ordered_version,omitempty"`
 	// Ended means that the device no longer fetches the address.
 	Ended bool `json:"ended,omitempty"`
+	// IsFetchOnly means that the domain gets no further request, and counts as one that lacks the API.
+	IsFetchOnly bool `json:"fetch_only,omitempty"`
 	// Unanswered is how long the relay has failed or has lacked the API. Each gap
 	// between two requests counts for at most maxCountedGap.
 	Unanswered time.Duration `json:"unanswered,omitempty"`

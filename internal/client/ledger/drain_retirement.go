@@ -83,7 +83,7 @@ func (d Drain) computeRetirementTime(force bool, now time.Time) time.Time {
 func (d *Drain) applyRetirementReply(reply DrainReply, now time.Time) {
 	err := reply.Err
 	if err == nil && d.HasTimedOut() {
-		*d = Drain{} // The relay is back, so the drain starts again.
+		*d = Drain{At: now, Receipt: reply.Status.Position} // The relay is back, so the drain starts again.
 		return
 	}
 	if d.At = now; err == nil || errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeNotFound) || api.HasCode(err, api.CodeInvalidRequest) {

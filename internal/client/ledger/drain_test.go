@@ -63,7 +63,7 @@ func TestRetirementIsDueUntilTheRelayAnswersAndAfterItsLoss(t *testing.T) {
 	if version := drain.GetRetirementGoal().Request.Version; version != 0 {
 		t.Errorf("a drain that has timed out retires its address with version %d", version)
 	}
-	if drain.ApplyReply(goal, DrainReply{}, now); drain != (Drain{}) {
+	if drain.ApplyReply(goal, DrainReply{}, now); drain != (Drain{At: now}) {
 		t.Errorf("after the relay's return the drain is %+v, expected a new one", drain)
 	}
 	drain = Drain{Version: 2, At: now, Ended: true, Receipt: receipt}

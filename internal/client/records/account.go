@@ -64,6 +64,9 @@ func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
 	if err := stored.countContactsAtAdoption(tx); err != nil {
 		return err
 	}
+	if _, err := expireDrains(tx, &stored.Account, c.GetCorrectedTime(&stored.Account)); err != nil {
+		return err
+	}
 	encodedState, stateErr := stored.State.Marshal()
 	encodedProgress, progressErr := json.Marshal(stored.Progress)
 	if err := errors.Join(stateErr, progressErr); err != nil {

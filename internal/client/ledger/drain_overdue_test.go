@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+)
+
+func TestOverdueDrainOfAStockRelayIsStillFetched(t *testing.T) {
+	removal, goal := Removal{At: time.Unix(1e9, 0), IsOwn: true}, DrainGoal{Request: api.DrainRequest{Version: 1}}
+	var drain Drain
+	drain.ApplyReply(goal, DrainReply{Err: api.ErrUnsupported}, removal.At)
+	now := removal.At.Add(2 * drainDuration) // The clock may be wrong.
+	if !drain.IsOverdue(removal, now) || drain.IsOverdue(removal, removal.At.Add(drainDuration)) {
+		t.Fatalf("IsOverdue is wrong for %+v", drain)
+	}
+	drain.ApplyOverdue(removal, false)
+	if drain.ApplyReply(goal, DrainReply{Err: api.ErrUnsupported}, now); drain.Ended || !drain.IsFetchOnly {
+		t.Errorf("the drain is %+v, expected one that is only fetched", drain)
+	}
+}
+
+func TestLastFetchWaitsForNoProofFromAProviderWithoutTheAPI(t *testing.T) {
+	now, goal := time.Unix(1e9, 0), DrainGoal{Request: api.DrainRequest{Version: 1}}
+	var drain Drain
+	for ; !drain.Ended; now = now.Add(maxCountedGap) {
+		drain.ApplyReply(goal, DrainReply{Err: errors.New("connection refused"), IsDeviceOnline: true}, now)
+	}
+	drain.LastFetch = FetchFailures{Count: 1, At: now.Add(-time.Hour)}
+	if drain.AbandonProof(); drain.ComputeLastFetchTime(now).After(now) || drain.NeedsRetirement() {
+		t.Errorf("the last fetch of %+v is not due", drain)
+	}
+}
