@@ -58,7 +58,7 @@ func (t *Transport) deliverByMXDeliv(ctx context.Context, current *route, reques
 
 // probeMXDeliv checks that the server answers. Stock relays answer a GET like any web site, on
 // purpose, so the next message shows whether it takes mail. After one that it did not take, a POST
-// without recipients does, which a mail server refuses with an SMTP reply.
+// without recipients does, which a mail server refuses with status 400.
 func (t *Transport) probeMXDeliv(ctx context.Context, current route) error {
 	if current.lacksMXDeliv {
 		_, err := t.postMessage(ctx, current.host, signedMessage{}, nil)
@@ -92,6 +92,8 @@ func (t *Transport) postMessage(ctx context.Context, host string, message signed
 	switch {
 	case status == statusSendSeparately && strings.HasPrefix(string(reply), textSendSeparately):
 		return nil, errSendSeparately
+	case len(recipients) == 0 && status == http.StatusBadRequest:
+		return nil, nil // madmail gives a probe no SMTP reply.
 	case code == 0 && status < http.StatusInternalServerError:
 		return nil, fmt.Errorf("POST %s: HTTP status %d: %w", PathMXDeliv, status, errNoMXDeliv)
 	case code == 0:

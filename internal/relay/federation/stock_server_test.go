@@ -115,6 +115,17 @@ func TestMailResumesWithoutPort25AfterAFailureOfAStockRelay(t *testing.T) {
 	}
 }
 
+func TestProbeSucceedsAtAServerThatRefusesItWithoutAnSMTPReply(t *testing.T) {
+	stock := &stockServer{failureStatus: http.StatusNotFound}
+	transport := startTransportWithoutSMTP(t, stock)
+	if _, err := deliverAll(t.Context(), transport, buildUpdateBatch()); err == nil {
+		t.Fatal("a delivery has succeeded with status 404")
+	}
+	stock.failureStatus = http.StatusBadRequest
+	_, err := transport.Deliver(t.Context(), queue.Batch{Domain: remoteDomain})
+	requireNoError(t, err)
+}
+
 func TestProbeOfAWebSiteThatTookNoMailSucceedsOnlyOverSMTP(t *testing.T) {
 	for name, test := range map[string]struct {
 		hasSMTP                        bool
