@@ -27,3 +27,29 @@ func TestDeletedAddressesAtPostfixBlockNoOtherContact(t *testing.T) {
 		contact.requireOneUpdate(n.waitForStockMail(contact.Address, 1), []address.Address{moved.Address})
 	}
 }
+
+func TestDeletedAddressesAtPostfixBlockNoGroupMember(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice := newVostokUser(t, n.Network, 0, "Alice")
+	contacts := alice.importStockContacts(5)
+	var members []client.Fingerprint
+	for _, contact := range contacts {
+		members = append(members, contact.Certificate.Fingerprint())
+	}
+	for index := range 65 {
+		members = append(members, alice.importCard(newOfflineContact(t, address.Address(fmt.Sprintf("deleted%d@%s", index, stockDomain))).card))
+	}
+	group, err := alice.CreateGroup("large", members...)
+	requireNoError(t, err)
+	for range 2 {
+		_, err = alice.SendDraft(t.Context(), client.Draft{Group: group.ID, Text: "hello"})
+		requireNoError(t, err)
+	}
+	n.waitUntilAllSettled()
+	for _, contact := range contacts {
+		if messageCount := len(n.waitForStockMail(contact.Address, 2)); messageCount != 2 {
+			t.Errorf("%s has %d messages, expected 2", contact.Address, messageCount)
+		}
+	}
+}
