@@ -24,26 +24,67 @@ func Write(path string, data []byte, mode os.FileMode) error {
 
 // WriteStream is like Write, for the data that produce writes. On most Linux file
 // systems, a process that is killed meanwhile leaves no partial file.
-func WriteStream(path string, mode os.FileMode, produce func(io.Writer) error) (err error) {
-	directory := filepath.Dir(path)
-	temporaryPath := filepath.Join(directory, formatTemporaryPrefix(path)+strconv.FormatUint(rand.Uint64(), 10))
+func WriteStream(path string, mode os.FileMode, produce func(io.Writer) error) error {
+	temporaryPath, err := writeTemporaryFile(path, mode, produce)
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(temporaryPath, path); err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.RemoveAll(temporaryPath)))
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// WriteStreamOrRevert is like WriteStream, but also leaves path as it was if only the sync of its directory
+// fails. The exception is an earlier file on a file system without hard links, which stays replaced.
+func WriteStreamOrRevert(path string, mode os.FileMode, produce func(io.Writer) error) error {
+	temporaryPath, err := writeTemporaryFile(path, mode, produce)
+	if err != nil {
+		return err
+	}
+	return replaceOrRevert(temporaryPath, path, SyncDirectory)
+}
+
+func replaceOrRevert(temporaryPath, path string, syncDirectory func(string) error) error {
+	earlierPath := generateTemporaryPath(path)
+	linkErr := os.Link(path, earlierPath)
+	err := os.Rename(temporaryPath, path)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.RemoveAll(temporaryPath), os.RemoveAll(earlierPath)))
+	}
+	switch err = syncDirectory(filepath.Dir(path)); {
+	case err == nil:
+		_ = os.Remove(earlierPath) // The write has succeeded in any case.
+		return nil
+	case linkErr == nil:
+		return errors.Join(err, os.Rename(earlierPath, path))
+	case errors.Is(linkErr, os.ErrNotExist):
+		return errors.Join(err, os.Remove(path))
+	}
+	return fmt.Errorf("%s is replaced, but a power failure may undo that: %w", path, err)
+}
+
+// writeTemporaryFile returns the path of a synced file beside path. It leaves none if it fails.
+func writeTemporaryFile(path string, mode os.FileMode, produce func(io.Writer) error) (temporaryPath string, err error) {
+	directory, temporaryPath := filepath.Dir(path), generateTemporaryPath(path)
 	temporary, link := createUnnamed(directory)
 	isUnnamed := temporary != nil
 	if !isUnnamed {
 		if temporary, err = os.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
-			return fmt.Errorf("write %s: %w", path, err)
+			return "", fmt.Errorf("write %s: %w", path, err)
 		}
 	}
 	if err = errors.Join(produce(temporary), temporary.Chmod(mode), temporary.Sync()); err == nil && isUnnamed {
 		err = errors.Join(link(temporaryPath), temporary.Sync()) // The link count has changed.
 	}
-	if err = errors.Join(err, temporary.Close()); err == nil {
-		err = os.Rename(temporaryPath, path)
+	if err = errors.Join(err, temporary.Close()); err != nil {
+		return "", fmt.Errorf("write %s: %w", path, errors.Join(err, os.RemoveAll(temporaryPath)))
 	}
-	if err != nil {
-		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.RemoveAll(temporaryPath)))
-	}
-	return SyncDirectory(directory)
+	return temporaryPath, nil
+}
+
+func generateTemporaryPath(path string) string {
+	return filepath.Join(filepath.Dir(path), formatTemporaryPrefix(path)+strconv.FormatUint(rand.Uint64(), 10))
 }
 
 func formatTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }

@@ -51,7 +51,7 @@ func (c *Service) Backup(ctx context.Context, path, passphrase string) error {
 		return err
 	}
 	config := &packet.Config{DefaultCipher: packet.CipherAES256, AEADConfig: &packet.AEADConfig{}, S2KConfig: &s2k.Config{S2KMode: s2k.Argon2S2K}}
-	return atomicfile.WriteStream(path, 0o600, func(output io.Writer) error {
+	return atomicfile.WriteStreamOrRevert(path, 0o600, func(output io.Writer) error {
 		if _, err := io.WriteString(output, backupHeader); err != nil {
 			return err
 		}
