@@ -112,3 +112,16 @@ func TestLinkAfterAWithdrawalNeedsNoWrite(t *testing.T) {
 		t.Errorf("GetInviteLink returned the earlier link, or the error %v", err)
 	}
 }
+
+func TestStatusOnAFullDiskReportsAnUnreachableRelay(t *testing.T) {
+	relays, alice, _ := startChat(t, 2)
+	var isFull atomic.Bool
+	alice = alice.reopenAfterKill(func(operation machine.SQLiteOperation) bool { return operation == machine.SQLiteWrite && isFull.Load() })
+	relays.Stop(0)
+	isFull.Store(true)
+	defer isFull.Store(false)
+	status, err := alice.GetStatus(t.Context())
+	if err != nil || len(status.Relays) != 1 || status.Relays[0].Problem == "" || status.Relays[0].FailingSince.IsZero() {
+		t.Errorf("GetStatus = %+v, %v; expected the failure of the relay", status, err)
+	}
+}

@@ -73,24 +73,27 @@ func (c *Client) inspectRelays(ctx, requestCtx context.Context) (inspection, err
 	})
 	requests.Wait()
 
+	var writeErr error
 	result := inspection{drainFailures: make(map[profile.Address]error)}
 	for index, mailbox := range mailboxes {
 		failure := failures[index]
 		if errors.Is(failure, context.DeadlineExceeded) {
 			failure = fmt.Errorf("no answer within %v", statusRequestTimeout)
 		}
-		if err = errors.Join(err, c.Outgoing.RecordRelayResult(ctx, mailbox.Address, failure)); mailbox.Draining {
+		if writeErr = errors.Join(writeErr, c.Outgoing.RecordRelayResult(ctx, mailbox.Address, failure)); mailbox.Draining {
 			result.drainFailures[mailbox.Address] = failure
 			continue
 		}
 		state, stateErr := profile.Read(c.Profile, func(tx *store.Tx) (store.RelayState, error) { return tx.GetRelayState(mailbox.Address) })
 		relay := RelayStatus{Address: mailbox.Address, IsMailboxFull: isFull[index]}
 		if err = errors.Join(err, stateErr); failure != nil {
-			relay.FailingSince, relay.Problem = state.FailingSince, failure.Error()
+			relay.FailingSince, relay.Problem = cmp.Or(state.FailingSince, c.Clock.Now()), failure.Error()
 		}
 		result.relays = append(result.relays, relay)
 	}
-	return result, errors.Join(err, c.Outgoing.Review(ctx))
+	// The result does not depend on these writes, so a full disk does not hide it.
+	c.LogFailure(ctx, "record the status", cmp.Or(writeErr, c.Outgoing.Review(ctx)))
+	return result, cmp.Or(err, ctx.Err())
 }
 
 // inspectRelay falls back to a login, because a stock relay has no API.

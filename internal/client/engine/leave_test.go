@@ -2,7 +2,10 @@ package engine
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,6 +39,38 @@ func TestStatusAdvisesNoMoveAfterThatOfASibling(t *testing.T) {
 	status, err := startMoveOnSibling(t).GetStatus(t.Context())
 	if err != nil || len(status.Shutdowns) > 0 || !slices.Equal(listDomains(status.Addresses), []string{"relay3.test"}) {
 		t.Errorf("GetStatus = %+v, %v; expected the sibling's address and no notice", status, err)
+	}
+}
+
+func TestStatusReportsNoProblemWithTheCompleteMoveOfASibling(t *testing.T) {
+	for _, hasReadRecord := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasReadRecord ", hasReadRecord), func(t *testing.T) {
+			relays, laptop, _ := startChat(t, 3)
+			phone := laptop.linkSibling()
+			announceClosing(t, relays, 0, "relay3.test")
+			relays.WaitUntilSettled()
+			syncInTurn(phone, laptop)
+			result, err := phone.LeaveClosingRelays(t.Context(), move.Options{})
+			if err != nil || result.State != records.ChangeStateQueued {
+				t.Fatalf("LeaveClosingRelays = %+v, %v; expected a queued change", result, err)
+			}
+			if hasReadRecord {
+				requireNoError(t, laptop.Moves.MergeAccountRecord(t.Context()))
+			}
+			status, err := laptop.GetStatus(t.Context())
+			if err != nil || status.State != result.State || status.Problem != "" || len(status.Drains) != 1 || !status.Drains[0].Forwarding {
+				t.Errorf("GetStatus = %+v, %v; expected a queued change with a confirmed drain", status, err)
+			}
+		})
+	}
+}
+
+func TestLeavingNamesTheRelayThatCannotBeAsked(t *testing.T) {
+	relays, alice, _ := startChat(t, 2)
+	announceClosing(t, relays, 0, "relay2.test")
+	relays.Stop(0)
+	if _, err := alice.LeaveClosingRelays(t.Context(), move.Options{}); !errors.Is(err, ErrNoSuggestion) || !strings.Contains(err.Error(), "relay1.test") {
+		t.Errorf("LeaveClosingRelays = %v, expected ErrNoSuggestion with the failure of relay1.test", err)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -223,7 +224,10 @@ func (c *Client) LeaveClosingRelays(ctx context.Context, options move.Options) (
 			return nil, err
 		}
 		addresses := a.State.ListAddresses()
-		if hasMoved := len(a.ListMailboxes()) > len(addresses); hasMoved && len(shutdowns.closing) == 0 && shutdowns.haveAllAnswered {
+		if len(shutdowns.closing) == 0 && shutdowns.failure != nil {
+			return nil, fmt.Errorf("%w: this device has no shutdown notice, and cannot ask for one: %w", ErrNoSuggestion, shutdowns.failure)
+		}
+		if hasMoved := len(a.ListMailboxes()) > len(addresses); hasMoved && len(shutdowns.closing) == 0 {
 			return c.Moves.LeaveRelays(ctx, nil, "", move.Options{})
 		}
 		// A relay that the user is not on yet keeps the number of independent addresses.
@@ -260,11 +264,32 @@ func (c *Client) adoptSiblingMove(ctx context.Context, status Status) bool {
 	return err == nil && a.State.Version() != status.Version
 }
 
+// confirmSiblingRequests sends the drain and locator requests of a change in stage that this device
+// has not sent. The account record does not say whether a sibling has, so only a relay's answer does.
+func (c *Client) confirmSiblingRequests(ctx context.Context, stage announce.Stage) {
+	if stage == announce.StageUnchanged || stage == announce.StageSaved || ctx.Err() != nil {
+		return
+	}
+	a, err := c.Records.ReadAccount()
+	if err != nil || describeWorkOnDevice(a, records.ChangeState(stage)) == "" {
+		return
+	}
+	if linked := a.State.ListLinkedDevices(); len(linked) < 2 || !slices.Contains(linked, c.GetDeviceID()) {
+		return
+	}
+	// describeWorkOnDevice reports the failure of either.
+	var requests sync.WaitGroup
+	requests.Go(func() { _, _ = c.Records.ReconcileLocator(ctx, false) })
+	_, _ = c.Drains.ReconcileDrains(ctx, false)
+	requests.Wait()
+}
+
 // shutdownSummary joins the notices of the relays of the current addresses.
 type shutdownSummary struct {
 	// closing has the domains with a notice, and suggested those that the notices name.
 	closing, suggested []string
-	haveAllAnswered    bool
+	// failure is that of a relay that did not answer.
+	failure error
 }
 
 // fetchShutdowns asks the current relays, and uses the fetched notice of one that no longer answers.
@@ -274,7 +299,7 @@ func (c *Client) fetchShutdowns(ctx context.Context) (shutdownSummary, error) {
 	if err := errors.Join(addressErr, err); err != nil {
 		return shutdownSummary{}, err
 	}
-	summary, domains := shutdownSummary{haveAllAnswered: true}, listDomains(addresses)
+	summary, domains := shutdownSummary{}, listDomains(addresses)
 	addNotice := func(domain string, suggested []string) {
 		summary.closing, summary.suggested = append(summary.closing, domain), appendDomains(summary.suggested, suggested)
 	}
@@ -287,7 +312,9 @@ func (c *Client) fetchShutdowns(ctx context.Context) (shutdownSummary, error) {
 				addNotice(stored.Relay, stored.SuggestedRelays)
 			}
 		}
-		summary.haveAllAnswered = summary.haveAllAnswered && (answer.err == nil || errors.Is(answer.err, api.ErrUnsupported))
+		if answer.err != nil && !errors.Is(answer.err, api.ErrUnsupported) {
+			summary.failure = answer.err
+		}
 	}
 	return summary, ctx.Err()
 }

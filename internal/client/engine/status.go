@@ -132,6 +132,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if err := cmp.Or(err, inspectErr); err != nil {
 		return Status{}, err
 	}
+	c.confirmSiblingRequests(requestCtx, view.Stage)
 	status, err := c.buildStatus(&view, inspected)
 	if err != nil {
 		return Status{}, err
