@@ -264,16 +264,22 @@ func (i *Injector) selectNodes(ctx context.Context, fault instance) []*target {
 	}
 	number := 1 + fault.choice%server.NodeCount
 	if fault.Node != "" {
-		if number = findLeader(ctx, nodes); number != 0 && fault.Node == scenario.RoleFollower {
+		if number = i.findLeader(ctx, nodes); number != 0 && fault.Node == scenario.RoleFollower {
 			number = 1 + (number+fault.choice%(server.NodeCount-1))%server.NodeCount
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(nodes), func(candidate *target) bool { return candidate.node.Number() != number })
 }
 
-// findLeader waits for an election, and returns 0 if none ends in time.
-func findLeader(ctx context.Context, nodes []*target) int {
-	for deadline := time.Now().Add(effectTimeout); len(nodes) > 0 && time.Now().Before(deadline); time.Sleep(reactionTime) {
+// findLeader waits for an election, and returns 0 if none ends in time. Overlapping faults can prevent
+// one until they end, so a host with all of the relay's nodes waits for up to the settle timeout. Any
+// other host waits only for effectTimeout, because another one may have fired the fault.
+func (i *Injector) findLeader(ctx context.Context, nodes []*target) int {
+	timeout := effectTimeout
+	if len(nodes) == server.NodeCount {
+		timeout = max(timeout, i.clock.ToRealDuration(i.settings.SettleTimeout.Duration))
+	}
+	for deadline := time.Now().Add(timeout); len(nodes) > 0 && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(reactionTime) {
 		for _, candidate := range nodes {
 			if number := candidate.node.FindLeader(ctx); number != 0 {
 				return number

@@ -256,3 +256,24 @@ func TestFaultThatNeverFiresFailsTheRun(t *testing.T) {
 		}
 	}
 }
+
+func TestFaultOfALeaderWaitsForAnElection(t *testing.T) {
+	t.Parallel()
+	settings := loadScenario(t, "smoke", "relays.replicated=[5]", "time_scale=10", "timers.hold=40s", "settle_timeout=30m")
+	hitNode := func(kind scenario.FaultKind, node scenario.NodeRole, at, duration time.Duration) scenario.Fault {
+		return scenario.Fault{Kind: kind, Count: 1, Targets: 1, Relays: []int{5}, Node: node, At: scenario.Duration{Duration: at}, Duration: scenario.Duration{Duration: duration}}
+	}
+	// The first two faults leave one node until long after the start of the third.
+	settings.Faults = []scenario.Fault{
+		hitNode("relay_kill", scenario.RoleFollower, 0, 2*time.Minute),
+		hitNode("relay_kill", scenario.RoleLeader, 10*time.Second, 110*time.Second),
+		hitNode("relay_pause", scenario.RoleLeader, 50*time.Second, time.Second),
+	}
+	result, err := Run(t.Context(), settings, Options{Executable: executable})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if len(result.UnfiredFaults) > 0 {
+		t.Errorf("the faults %v never took effect, expected all to", result.UnfiredFaults)
+	}
+}
