@@ -35,7 +35,9 @@ decision, and the loop never ended in virtual time. They are rounded up.
 ## Cost
 
 At first a hidden move repeated all open deliveries to the mover, and failed `TestFetchedChatIsNotSentAgainAfterACleanShutdown`. Since `cccf770` the mover converts
-the fetched IDs to the new salt. Only a second hidden move still causes those repeats.
+the fetched IDs to the new salt. That used a hash, which the mover cannot undo, so a second hidden move still repeated the chat since the first:
+3 submissions for 2 messages, where `8252bf8` made 2. The salt is now the key of a block cipher, so any salt converts to any other. An XOR with a pad would do that too, but
+the former and the new relay could then match a user by the differences between the IDs.
 
 With 2,000 valid receipts for one contact, finding what to ask reads one row, and a restart of that relay rewrites none (`TestValidReceiptsCostNoRowsAndSurviveARestart`).
 

@@ -64,6 +64,6 @@ Three rules are narrower than "upload everything to each address":
 
 - A former address is read once. Otherwise its relay could drop new mail, list it as fetched, and so close deliveries at the new address.
 - Addresses that are listed together exchange IDs only once, from the older to the newer. An update's ID differs by address so that its holder cannot pair them.
-- No ID from before the last salt is uploaded as it is. Allowing that between two such addresses leaks after a second salt. IDs without any salt are converted to the new one.
+- No ID from before the last salt is uploaded as it is. Allowing that between two such addresses leaks after a second salt. They are converted to the new salt.
 
 A device that was offline while its sibling made the last acknowledgement, and moves after the relay has gone, lacks those IDs. Their mail is sent once more.

@@ -17,7 +17,8 @@ The holders and their lease still deliver the first copy. From its confirmation 
 | What does the ID derive from? | The fingerprint and the address | Replaced. A device that adopts a sibling's recipients has only their tags. |
 | | The tag | Chosen. It also lets a device ask a contact's new relay about a former address that it has never seen. |
 | How does the salt enter it? | As an input of the HMAC | Replaced. After a hidden move, every contact repeated the updates that the mover had fetched. |
-| | As the key of a second hash | Chosen. The mover converts their fetched IDs, and the former relay cannot. It works for the first hidden move only, because the mover cannot undo a salt. |
+| | As the key of a second hash | Replaced. It works for the first hidden move only, because the mover cannot undo a hash. |
+| | As the key of a block cipher | Chosen. The mover converts their fetched IDs at each hidden move, and the former relay cannot. |
 | When does a holder query before it sends? | Always | Not built: a query per delivery in a move without faults. |
 | | As a standby, after a takeover or a forced release, or late without a lease | Chosen. The checker exempted 8 repeats after a holder's outage in 300 generated schedules before, and none in 500 after. With a later generator it exempts 7 in 200. |
 | | Also after each long outage of a destination | Not built. It would spare one copy if that destination is the standby's own relay, and cost a query per held update whenever a large relay returns. |

@@ -1,6 +1,8 @@
 package account
 
 import (
+	"crypto/cipher"
+	"crypto/des"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -40,18 +42,42 @@ func (k DeliveryKey) DeriveUpdateID(tag release.Tag, salt cert.Salt, version uin
 func (k DeliveryKey) deriveID(input []byte, salt cert.Salt) api.DeliveryID {
 	mac := hmac.New(sha256.New, k[:])
 	mac.Write(input)
-	return ApplySalt(api.DeliveryID(mac.Sum(nil)), salt)
+	id := api.DeliveryID(mac.Sum(nil))
+	if salt != 0 {
+		newSaltCipher(salt).Encrypt(id[:], id[:])
+	}
+	return id
 }
 
-// ApplySalt converts an ID of the salt 0 to salt. Its recipient can thus carry it to a hidden address, and
-// nobody who lacks the certificate with salt can relate the two.
-func ApplySalt(id api.DeliveryID, salt cert.Salt) api.DeliveryID {
-	if salt == 0 {
-		return id
+// newSaltCipher returns the permutation from the IDs of the salt 0 to those of salt. Nobody who lacks the certificate with
+// salt can relate the two. Triple DES has the block size of an ID, and is stronger than the 64 bits of a salt.
+func newSaltCipher(salt cert.Salt) cipher.Block {
+	key := sha256.Sum256(binary.BigEndian.AppendUint64([]byte("delivery id salt"), uint64(salt)))
+	block, _ := des.NewTripleDESCipher(key[:3*des.BlockSize]) // It fails only for another key size.
+	return block
+}
+
+// ConvertIDs converts ids, which the own address mailbox has received, to the current salt in place. It assumes
+// the salt with which mailbox was added. An ID of another salt becomes a random one, and its delivery is repeated.
+func (s *State) ConvertIDs(mailbox address.Address, ids []api.DeliveryID) {
+	if !s.PredatesSalt(mailbox) {
+		return
 	}
-	mac := hmac.New(sha256.New, binary.BigEndian.AppendUint64(nil, uint64(salt)))
-	mac.Write(id[:])
-	return api.DeliveryID(mac.Sum(nil))
+	var formerSalt cert.Salt
+	addedIndex := s.FindAddition(mailbox)
+	for index, change := range s.Changes[:addedIndex+1] {
+		if index == addedIndex || index < s.Changes[addedIndex].Sequence {
+			formerSalt ^= change.Salt
+		}
+	}
+	former, current := newSaltCipher(formerSalt), newSaltCipher(s.GetSalt())
+	for index := range ids {
+		id := ids[index][:]
+		if formerSalt != 0 {
+			former.Decrypt(id, id)
+		}
+		current.Encrypt(id, id)
+	}
 }
 
 // ListFlaggedAddresses returns the current addresses whose relays answer delivery queries.
@@ -86,12 +112,6 @@ func (s *State) PredatesSalt(mailbox address.Address) bool {
 		}
 	}
 	return false
-}
-
-// PredatesAllSalts reports whether the own address mailbox is from before the first change that hides the
-// list. [ApplySalt] converts its IDs.
-func (s *State) PredatesAllSalts(mailbox address.Address) bool {
-	return s.FindAddition(mailbox) < slices.IndexFunc(s.Changes, func(change Change) bool { return change.Salt != 0 })
 }
 
 // FindAddition returns the index of the first change that has added the own address mailbox.

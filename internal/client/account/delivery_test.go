@@ -55,3 +55,39 @@ func TestFlagsAndSaltFollowTheChanges(t *testing.T) {
 		t.Error("the merge of two hiding changes keeps the salt of one")
 	}
 }
+
+func TestIDsAreConvertedAcrossEachHidingChange(t *testing.T) {
+	created := time.Unix(1_800_000_000, 0)
+	state, err := New([]api.Credentials{{Address: "a@one.test"}}, nil, created)
+	if err != nil {
+		t.Fatal(err)
+	}
+	deriveID := func(state *State) api.DeliveryID { return DeliveryKey{1}.DeriveChatID("A", state.GetSalt(), "m") }
+	received := map[address.Address]api.DeliveryID{"a@one.test": deriveID(state)}
+	addAddress := func(state *State, added address.Address, isHiding bool) {
+		t.Helper()
+		change := Change{ID: api.ID(added), Time: NewTimestamp(created), Added: []api.Credentials{{Address: added}}, RetiresLocator: isHiding}
+		if err := state.AddChange(change); err != nil {
+			t.Fatal(err)
+		}
+		received[added] = deriveID(state)
+	}
+	checkConversions := func() {
+		t.Helper()
+		for mailbox, id := range received {
+			ids := []api.DeliveryID{id}
+			if state.ConvertIDs(mailbox, ids); ids[0] != deriveID(state) {
+				t.Errorf("after %d changes, the ID of %s becomes %s, expected %s", len(state.Changes), mailbox, ids[0], deriveID(state))
+			}
+		}
+	}
+	addAddress(state, "b@two.test", true)
+	checkConversions()
+	addAddress(state, "c@three.test", true)
+	checkConversions()
+	sibling := state.Clone()
+	addAddress(state, "d@four.test", true)
+	addAddress(sibling, "e@five.test", false)
+	state.Merge(sibling)
+	checkConversions()
+}

@@ -16,7 +16,6 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
@@ -159,15 +158,10 @@ func upload(ctx context.Context, c *profile.Profile, current snapshot, target st
 				return nil, err
 			}
 			batches = slices.DeleteFunc(batches, func(each batch) bool { return each.Revision <= before.Uploads[source] })
-			if missing = append(missing, batches...); !current.account.PredatesAllSalts(source) {
-				continue
-			}
-			salt := current.account.GetSalt()
 			for _, each := range batches {
-				for index, id := range each.IDs {
-					each.IDs[index] = account.ApplySalt(id, salt)
-				}
+				current.account.ConvertIDs(source, each.IDs)
 			}
+			missing = append(missing, batches...)
 		}
 		return missing, nil
 	})

@@ -65,17 +65,11 @@ func (s snapshot) isClosing(owner address.Address) bool {
 	return slices.Contains(s.closingDomains, owner.Domain())
 }
 
-// isUnusable reports whether source may have IDs of an earlier salt that cannot be converted. Whoever the
-// list is hidden from could query for them.
-func (s snapshot) isUnusable(source address.Address) bool {
-	return s.account.PredatesSalt(source) && !s.account.PredatesAllSalts(source)
-}
-
 // planDownloads returns the mailboxes to download from now, and when to plan again.
 func (s snapshot) planDownloads() (due []store.Mailbox, next time.Time) {
 	for _, mailbox := range s.mailboxes {
 		stored := s.state[mailbox.Address]
-		if stored == nil || s.isUnusable(mailbox.Address) || !s.isWorking[mailbox.Address] {
+		if stored == nil || !s.isWorking[mailbox.Address] {
 			continue
 		}
 		// The UID also lags while a sibling has yet to acknowledge.
@@ -109,7 +103,7 @@ func (s snapshot) planUpload(target store.Mailbox) map[address.Address]int {
 	}
 	revisions, listed, uploads := map[address.Address]int{}, s.account.ListAddresses(), s.getState(target.Address).Uploads
 	for source, stored := range s.state {
-		if source == target.Address || stored.Revision <= uploads[source] || s.isUnusable(source) {
+		if source == target.Address || stored.Revision <= uploads[source] {
 			continue
 		}
 		isFirstUpload := uploads[source] == 0 && s.account.FindAddition(source) < s.account.FindAddition(target.Address)
@@ -120,12 +114,11 @@ func (s snapshot) planUpload(target store.Mailbox) map[address.Address]int {
 	return revisions
 }
 
-// listObsoleteSources returns the mailboxes that the device no longer fetches, and whose IDs have
-// expired or may not be uploaded.
+// listObsoleteSources returns the mailboxes that the device no longer fetches, and whose IDs have expired.
 func (s snapshot) listObsoleteSources() (obsolete []address.Address) {
 	for source, stored := range s.state {
 		isFetched := slices.ContainsFunc(s.mailboxes, func(mailbox store.Mailbox) bool { return mailbox.Address == source })
-		if !isFetched && (stored.Revision == 0 || s.now.Sub(stored.DownloadedAt) >= maxIDAge || s.isUnusable(source)) {
+		if !isFetched && (stored.Revision == 0 || s.now.Sub(stored.DownloadedAt) >= maxIDAge) {
 			obsolete = append(obsolete, source)
 		}
 	}

@@ -1,0 +1,31 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/knownissue"
+)
+
+func TestHiddenMovesRepeatNoFetchedChat(t *testing.T) {
+	for _, option := range []string{"no_forward", "retire_locator"} {
+		t.Run(option, func(t *testing.T) {
+			simulate(t, offlineRecipient, func(r *run) {
+				for _, relay := range []string{"three", "four", "five"} {
+					r.runSteps("send alice bob", "1m", "sync bob", "move bob "+relay+" "+option, "40m")
+				}
+				r.checkSubmissionCount("alice.0", 3)
+				r.checkReceivedCount("bob", 3)
+			})
+		})
+	}
+}
+
+// A query with the earlier ID would show two that the new address is alice's.
+func TestKnownIssueSenderWhoHidesRepeatsChatToTheFormerRelay(t *testing.T) {
+	simulate(t, "user alice two\nuser bob two offline\ncontacts alice bob", func(r *run) {
+		r.runSteps("send alice bob", "1m", "sync bob", "move alice three no_forward", "40m", "jump 16d", "40m")
+		count := countEvents[client.MessageSubmitted](r, "alice.0")
+		knownissue.ExpectFailure(t, count == 1, "alice.0 has made %d submissions, expected 1", count)
+	})
+}
