@@ -1,6 +1,11 @@
 package ledger_test
 
-import "testing"
+import (
+	"testing"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/knownissue"
+)
 
 const (
 	offlineRecipient   = "user alice one\nuser bob two offline\ncontacts alice bob"
@@ -105,6 +110,17 @@ func TestSiblingNoticesARollbackThatACleanRestartFollows(t *testing.T) {
 func TestSiblingNoticesTheLossOfAMessageThatWasWrittenOffline(t *testing.T) {
 	simulate(t, senderWithASibling, func(r *run) {
 		r.runSteps("partition alice.0 for=30m", "send alice.0 bob", "25m", "backup two", "8m", "destroy alice.0", "restore two", "30m", "sync bob")
+		r.checkReceivedCount("bob", 1)
+	})
+}
+
+// The relay's lineage stays the same, so the receipt is valid until its recheck.
+func TestKnownIssueDamagedChatIsSentAgainOnlyAtTheRecheck(t *testing.T) {
+	simulate(t, offlineRecipient, func(r *run) {
+		r.runSteps("send alice bob", "1m", "damage two", "1m", "sync bob", "1h")
+		count := countEvents[client.MessageSubmitted](r, "alice.0")
+		knownissue.ExpectFailure(t, count == 2, "alice.0 has made %d submissions within an hour, expected 2", count)
+		r.runSteps("jump 16d", "30m", "sync bob")
 		r.checkReceivedCount("bob", 1)
 	})
 }
