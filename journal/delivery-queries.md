@@ -24,6 +24,9 @@ rules in which the product differs from that model, each with the test that forc
 | | A delivery until `stored` | Chosen. The sender fetches the copy too, so a later loss shows in its cursor. |
 | A relay that the sender has hidden from | Never ask it again, and close after 30 days | Not built. Closing by time lost 4,311 of 1.6 million deliveries in the model. |
 | | Mix the sender's salt into the IDs for that domain | Chosen. It needs no state, and costs one resend of what is open. |
+| A move that carries no fetched IDs: off a stock relay, onto one, or by Delta Chat | Resend whatever is absent at the new address (the model) | Built. With Postfix and Delta Chat, 5 of 5 fetched messages were repeated in each of four kinds of move, and none by `8252bf8`. It covered up to 30 days of chat. |
+| | Keep the receipt while the former relay runs, as `8252bf8` did | Not built. It loses what was sent after the move, and every former domain would have to be watched. |
+| | Close if the former relay runs, and the receipt is over a day older than the list | Chosen. It repeats at most the last day. As in `8252bf8`, older mail is lost if the user could no longer log in there. It compares two clocks, but a wrong one only restores one of the two other behaviours. |
 | A size refusal by the recipient's relay | Try each own relay once (the model) | Not built. It uploads up to 50 MiB in vain. |
 
 A relay of the user that answers the query with 404 counts as a stock relay, whose silence is a handover. A web page in place of a dead relay answers the same, which would

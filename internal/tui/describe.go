@@ -1,7 +1,6 @@
 package tui
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -26,8 +25,10 @@ func GetShownTime(message client.Message) time.Time {
 // ListNotes returns a line for each property of message besides its text and files. The lines
 // may hold control characters.
 func ListNotes(message client.Message, getName func(client.Fingerprint) string) (notes []string) {
-	if reason := cmp.Or(message.Failure, message.DeliveryReason); reason != "" {
-		notes = append(notes, "not delivered: "+reason)
+	if message.Failure != "" {
+		notes = append(notes, "not delivered: "+message.Failure)
+	} else if message.DeliveryReason != "" {
+		notes = append(notes, "not confirmed: "+message.DeliveryReason) // It may have been read before its relay failed.
 	}
 	if message.IsFromNonMember {
 		notes = append(notes, "the sender was not a member of the group")

@@ -31,16 +31,19 @@ func (d *decider) applyAnswers() {
 		d.closeDelivery()
 	case evidence.IsHandover():
 		d.RecordReceipt(evidence, now)
+		d.IsAssumed = !d.hasStatus(api.DeliveryHandedOver)
 		d.decideHandover()
 	case evidence.Address != "":
 		if d.RecordReceipt(evidence, now); d.isRecheckDue() {
 			d.CheckedAt, d.RecheckCount, d.NeedsLookup = now, d.RecheckCount+1, true
 		}
-		if d.Reason = ""; d.hasValidReceipt() {
+		if d.Reason, d.IsAssumed = "", false; d.hasValidReceipt() {
 			d.waitForRecheck()
 		} else {
 			d.scheduleQuery() // The lineage is older or newer than the answer.
 		}
+	case d.hasStatus(api.DeliveryAbsent) && d.wasFetchedBeforeMove():
+		d.closeDelivery()
 	case d.Receipt.Address == "" || d.hasVostokAnswer():
 		d.applyNegativeAnswers()
 	case d.input.Facts.HasFailingRoute():
@@ -50,6 +53,19 @@ func (d *decider) applyAnswers() {
 		d.RecordHandover(d.Receipt.Address, now)
 		d.decideHandover()
 	}
+}
+
+// wasFetchedBeforeMove reports whether the recipient has left a relay that still runs, long after it took the delivery. They were
+// online to move, and so have fetched it. That decides only if no index of fetched IDs can have moved with them.
+func (d *decider) wasFetchedBeforeMove() bool {
+	former, isListed := d.findListed(d.Receipt.Address)
+	if former.Address == "" || isListed || !d.CheckedAt.Add(moveMargin).Before(d.input.ListedAt) {
+		return false
+	}
+	if d.Receipt.IsHandover() {
+		return d.input.Domains[former.Address.Domain()].State != api.DomainUnknown && !d.input.Domains.isUnreachable(former)
+	}
+	return d.input.Domains.IsReceiptValid(d.Receipt) && !slices.ContainsFunc(d.input.Addresses, func(listed ListedAddress) bool { return listed.IsFlagged })
 }
 
 func (d *decider) hasAnswer(matches func(Answer) bool) bool {

@@ -24,6 +24,8 @@ const (
 	MaxSubmissionCount = 38
 	// ReportDelay is the time within which a stock relay reports (RFC 3464) on a message that it cannot deliver.
 	ReportDelay = 10 * time.Minute
+	// moveMargin is the tolerated error of the two clocks that order a receipt and a move.
+	moveMargin = day
 	// MaxChatReviewDelay exceeds the time from a decision on chat to its ReviewAt.
 	MaxChatReviewDelay = 60 * day
 
@@ -65,6 +67,8 @@ type Input struct {
 	Key    KeyState
 	// Addresses is the recipient's newest known list.
 	Addresses []ListedAddress
+	// ListedAt is the date of that list on the recipient's clock. With the zero value, only an answer closes a delivery after a move.
+	ListedAt time.Time
 
 	Facts   Facts
 	Domains Domains

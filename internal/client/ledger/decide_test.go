@@ -40,6 +40,12 @@ func (s *scenario) setState(to address.Address, state api.DomainState) {
 
 func (s *scenario) moveRecipient() { s.input.Addresses = []ListedAddress{{Address: moved}} }
 
+// moveRecipientAfter is moveRecipient for a list that is signed once delay has passed.
+func (s *scenario) moveRecipientAfter(delay time.Duration, isFlagged bool) {
+	s.advanceClock(delay)
+	s.input.Addresses, s.input.ListedAt = []ListedAddress{{moved, isFlagged}}, s.input.Now
+}
+
 func (s *scenario) submitDelivery() {
 	s.RecordSubmission(s.input.Addresses[0].Address, first, s.input.Now)
 	s.advanceClock(FirstQueryDelay)
@@ -189,6 +195,41 @@ func TestDecide(t *testing.T) {
 			s.setState(old, api.DomainDown)
 			s.applyAnswers(absent)
 		}, sentToNewAddress},
+		{"a move from a running stock relay closes an earlier handover", func(s *scenario) {
+			s.handOverDelivery()
+			s.moveRecipientAfter(2*day, true)
+			s.applyAnswers(absent)
+		}, outcome{state: StateClosed}},
+		{"a move from a dead stock relay repeats an earlier handover", func(s *scenario) {
+			s.handOverDelivery()
+			s.moveRecipientAfter(2*day, true)
+			s.setState(old, api.DomainDown)
+			s.applyAnswers(absent)
+		}, sentToNewAddress},
+		{"a handover at the time of a move is repeated, however late the list arrives", func(s *scenario) {
+			s.handOverDelivery()
+			s.moveRecipientAfter(time.Hour, false)
+			s.advanceClock(5 * day)
+			s.applyAnswers(absent)
+			s.advanceClock(ForwardDelay)
+			s.applyAnswers(absent)
+		}, sentToNewAddress},
+		{"a move without fetched IDs closes an earlier receipt", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipientAfter(2*day, false)
+			s.applyAnswers(absent)
+		}, outcome{state: StateClosed}},
+		{"a move without fetched IDs closes no receipt that was rolled back", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipientAfter(2*day, false)
+			s.input.Domains[old.Domain()] = rolledBackDomain
+			s.applyAnswers(absent)
+		}, pending},
+		{"a move with fetched IDs closes no receipt", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipientAfter(2*day, true)
+			s.applyAnswers(absent)
+		}, pending},
 		{"an address that has refused forwards nothing", func(s *scenario) {
 			s.submitDelivery()
 			s.bounceDelivery("550 retired")

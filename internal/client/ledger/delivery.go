@@ -55,6 +55,8 @@ type Delivery struct {
 	TooLargeFor []address.Address `json:"too_large_for,omitempty"`
 
 	Receipt Receipt `json:"receipt,omitzero"`
+	// IsAssumed is true for a handover whose only evidence is that the user's stock relay has reported nothing.
+	IsAssumed bool `json:"is_assumed,omitempty"`
 	// CheckedAt is the time of the first receipt or of the last recheck.
 	CheckedAt    time.Time `json:"checked_at,omitzero"`
 	RecheckCount int       `json:"recheck_count,omitempty"`
@@ -224,7 +226,7 @@ func (d Delivery) CopyForSibling(now time.Time) Delivery {
 	if d.State == StateDelivered && !d.Receipt.IsHandover() {
 		return Delivery{}
 	}
-	copied := Delivery{State: d.State, Reason: d.Reason, IsUnsent: d.IsNew || d.IsUnsent, Targets: slices.Clone(d.Targets), TooLargeFor: d.TooLargeFor, Receipt: d.Receipt}
+	copied := Delivery{State: d.State, Reason: d.Reason, IsUnsent: d.IsNew || d.IsUnsent, Targets: slices.Clone(d.Targets), TooLargeFor: d.TooLargeFor, Receipt: d.Receipt, IsAssumed: d.IsAssumed}
 	for index := range copied.Targets {
 		copied.Targets[index].SubmittedAt = now
 	}

@@ -5,6 +5,7 @@ package locate
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -67,13 +68,20 @@ func (s *Service) Reconcile(ctx context.Context, force bool) (next time.Time, er
 	return next, s.Store.Update(ctx, func(tx *store.Tx) error { return profile.SaveJSONState(tx, stateName, lookups) })
 }
 
-// lookUpRequested makes the lookups of store.Tx.RequestLookup.
+// lookUpRequested makes the lookups of store.Tx.RequestLookup. A user with only stock relays
+// gets one attempt, because those may never make a lookup.
 func (s *Service) lookUpRequested(ctx context.Context) error {
 	requested, err := profile.Read(s.Profile, (*store.Tx).ListLookupRequests)
 	if err != nil || len(requested) == 0 {
 		return err
 	}
-	if err := s.lookUpContacts(ctx, requested, false); err != nil {
+	err = s.lookUpContacts(ctx, requested, false)
+	if _, isRelayFailure := errors.AsType[profile.RelayFailure](err); isRelayFailure {
+		if a, readErr := s.Records.ReadAccount(); readErr != nil || len(a.State.ListFlaggedAddresses()) == 0 {
+			err = readErr
+		}
+	}
+	if err != nil {
 		return err
 	}
 	return s.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteLookupRequests(requested) })

@@ -44,6 +44,7 @@ type recipient struct {
 	certificate *cert.Certificate
 	key         ledger.KeyState
 	addresses   []ledger.ListedAddress
+	listedAt    time.Time
 	// isBlocked is from the account state. The address book follows it only once the waiting mail is read.
 	isBlocked bool
 }
@@ -77,6 +78,9 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 		known.isBlocked = slices.ContainsFunc(r.account.State.Blocks, func(block account.Block) bool {
 			return block.Contact == fingerprint && block.IsBlocked && block.Overrides(contact.BlockRevision)
 		})
+		if contact.Version != 0 {
+			known.listedAt = time.Unix(int64(contact.Version), 0)
+		}
 		for _, listed := range contact.Addresses {
 			known.addresses = append(known.addresses, ledger.ListedAddress{Address: listed, IsFlagged: known.certificate.IsFlagged(listed)})
 			err = cmp.Or(err, r.tx.LoadDomains(r.input.Domains, listed.Domain()))
@@ -111,7 +115,7 @@ func (r *reviewer) decideDeliveries(message store.Message, deliveries []store.De
 			return nil, err
 		}
 		input := r.input
-		input.Key, input.Addresses, input.Answers = known.key, known.addresses, r.answers[delivery.DeliveryKey]
+		input.Key, input.Addresses, input.ListedAt, input.Answers = known.key, known.addresses, known.listedAt, r.answers[delivery.DeliveryKey]
 		// allowed is in the order of deliveries.
 		isAllowed := len(allowed) > 0 && allowed[0] == delivery.Contact
 		if input.IsExcluded = !isAllowed || known.isBlocked; isAllowed {

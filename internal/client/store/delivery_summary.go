@@ -11,18 +11,22 @@ type DeliverySummary struct {
 	Count, QueuedCount, PendingCount, ClosedCount int
 	// A delivery that was refused and then cancelled counts in both of these, and once in FailedCount.
 	RefusedCount, CancelledCount, FailedCount int
+	// AssumedCount is the number of open handovers with ledger.Delivery.IsAssumed.
+	AssumedCount int
 	// Failure is the reason of a refusal, and Delay that of a pending one.
 	Failure, Delay string
 }
 
+const isAssumedDelivery = "state = 'delivered' AND record ->> 'is_assumed'"
+
 const selectSummaries = `SELECT message, count(*), count(*) FILTER (WHERE is_queued AND state = 'pending'), count(*) FILTER (WHERE state = 'pending'),
 		count(*) FILTER (WHERE state IN ('refused', 'cancelled') AND reason != ''), count(*) FILTER (WHERE state IN ('refused', 'cancelled')),
-		count(*) FILTER (WHERE state = 'cancelled'), count(*) FILTER (WHERE state = 'closed'),
+		count(*) FILTER (WHERE state = 'cancelled'), count(*) FILTER (WHERE state = 'closed'), count(*) FILTER (WHERE ` + isAssumedDelivery + `),
 		coalesce(max(reason) FILTER (WHERE state IN ('refused', 'cancelled')), ''), coalesce(max(reason) FILTER (WHERE state = 'pending'), '')
 	FROM deliveries WHERE message BETWEEN ? AND ? AND contact != '' GROUP BY message`
 
 func decodeSummary(row rowScanner) (s DeliverySummary, err error) {
-	err = row.Scan(&s.Message, &s.Count, &s.QueuedCount, &s.PendingCount, &s.RefusedCount, &s.FailedCount, &s.CancelledCount, &s.ClosedCount, &s.Failure, &s.Delay)
+	err = row.Scan(&s.Message, &s.Count, &s.QueuedCount, &s.PendingCount, &s.RefusedCount, &s.FailedCount, &s.CancelledCount, &s.ClosedCount, &s.AssumedCount, &s.Failure, &s.Delay)
 	return s, err
 }
 
@@ -33,13 +37,13 @@ func (tx *Tx) SummarizeDeliveries(message int64) (DeliverySummary, error) {
 }
 
 // ListUnconfirmedSummaries returns, by ID, the summaries of the messages from firstID to lastID
-// that have a delivery which is neither delivered nor closed.
+// that have a delivery which is neither closed nor known to be delivered.
 func (tx *Tx) ListUnconfirmedSummaries(firstID, lastID int64) (map[int64]DeliverySummary, error) {
 	summaries := make(map[int64]DeliverySummary)
 	return summaries, scanRows(tx, decodeSummary, func(summary DeliverySummary) error {
 		summaries[summary.Message] = summary
 		return nil
-	}, selectSummaries+" HAVING max(state NOT IN ('delivered', 'closed'))", firstID, lastID)
+	}, selectSummaries+" HAVING max(state NOT IN ('delivered', 'closed') OR "+isAssumedDelivery+")", firstID, lastID)
 }
 
 // UnconfirmedDeliveries describes the messages that the relay of one recipient is not known to have.
