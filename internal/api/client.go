@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -134,7 +135,13 @@ func (c *Client) roundTrip(ctx context.Context, call request, result any) error 
 	if err != nil {
 		return fmt.Errorf("read response: %w", err)
 	}
-	return decodeResponse(response.StatusCode, data, result)
+	err = decodeResponse(response.StatusCode, data, result)
+	if errors.Is(err, ErrUnsupported) {
+		if date, dateErr := http.ParseTime(response.Header.Get("Date")); dateErr == nil {
+			return &DatedError{Err: err, Date: date}
+		}
+	}
+	return err
 }
 
 func decodeResponse(httpStatus int, data []byte, result any) error {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 )
 
 // ErrorCode classifies an [Error].
@@ -82,3 +83,13 @@ func HasCode(err error, code ErrorCode) bool {
 
 // ErrUnsupported means that the server answered, but not as a Vostok relay.
 var ErrUnsupported = errors.New("server does not implement the Vostok API")
+
+// DatedError wraps [ErrUnsupported] for a response with a Date header (RFC 9110, section 6.6.1).
+type DatedError struct {
+	Err  error
+	Date time.Time
+}
+
+func (e *DatedError) Error() string { return e.Err.Error() }
+
+func (e *DatedError) Unwrap() error { return e.Err }

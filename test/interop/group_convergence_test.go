@@ -197,14 +197,18 @@ func TestMixedGroupConvergesAfter60QuietDays(t *testing.T) {
 	}
 }
 
-func TestNewDeltaChatMemberLearnsAHiddenAddressOnlyFromItsOwner(t *testing.T) {
+func TestNewDeltaChatMemberLearnsAnUnsharedAddressOnlyFromItsOwner(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 4, relaytest.Options{})
 	alice, carol, bob := newVostokUser(t, relays, 0, "Alice"), newVostokUser(t, relays, 2, "Carol"), newDeltaChatUser(t, relays, 1, "Bob")
+	alice.importCard(carol.exportCard())
+	group, err := carol.CreateGroup("Hiking", carol.importCard(alice.exportCard()))
+	requireNoError(t, err)
+	carol.sendDraft(client.Draft{Group: group.ID, Text: "first"})
 	moved, err := alice.Move(t.Context(), relays.Domain(3), client.MoveOptions{Now: true, RetireLocator: true})
 	requireNoError(t, err)
-	alice.importCard(carol.exportCard())
-	group, err := carol.CreateGroup("Hiking", carol.importCard(alice.exportCard()), carol.importCard(bob.exportCard()))
+	carol.importCard(alice.exportCard())
+	_, err = carol.AddGroupMember(t.Context(), group.ID, carol.importCard(bob.exportCard()))
 	requireNoError(t, err)
 	carol.sendDraft(client.Draft{Group: group.ID, Text: "welcome"})
 	chatID, contactIDs := bob.waitForGroup("Hiking", 3)
@@ -224,4 +228,39 @@ func TestNewDeltaChatMemberLearnsAHiddenAddressOnlyFromItsOwner(t *testing.T) {
 	bob.sendText(chatID, "after")
 	alice.waitForGroupText(group, "after")
 	bob.waitForTexts(chatID, "welcome")
+}
+
+// Alice's former relay is dead, and she syncs only after Bob has written.
+func TestNewDeltaChatMemberReachesAnOfflineMover(t *testing.T) {
+	t.Parallel()
+	for _, creator := range []string{"mover", "contact"} {
+		t.Run(creator, func(t *testing.T) {
+			t.Parallel()
+			relays := relaytest.Start(t, 4, relaytest.Options{})
+			alice, carol, bob := newVostokUser(t, relays, 0, "Alice"), newVostokUser(t, relays, 2, "Carol"), newDeltaChatUser(t, relays, 1, "Bob")
+			alice.importCard(carol.exportCard())
+			carol.importCard(alice.exportCard())
+			_, err := alice.Move(t.Context(), relays.Domain(3), client.MoveOptions{Now: true, RetireLocator: true})
+			requireNoError(t, err)
+			relays.Stop(0)
+			var group client.Group
+			if creator == "mover" {
+				group, err = alice.CreateGroup("Hiking", carol.Fingerprint())
+				requireNoError(t, err)
+				alice.sendDraft(client.Draft{Group: group.ID, Text: "first"})
+				carol.waitForGroupText(group, "first")
+				_, err = carol.AddGroupMember(t.Context(), group.ID, carol.importCard(bob.exportCard()))
+			} else {
+				group, err = carol.CreateGroup("Hiking", carol.importCard(alice.exportCard()), carol.importCard(bob.exportCard()))
+			}
+			requireNoError(t, err)
+			carol.sendDraft(client.Draft{Group: group.ID, Text: "welcome"})
+			chatID, _ := bob.waitForGroup("Hiking", 3)
+			bob.callMethod(nil, "accept_chat", chatID)
+			bob.waitForTexts(chatID, "welcome")
+			bob.sendText(chatID, "hello")
+			carol.waitForGroupText(group, "hello")
+			alice.waitForGroupText(group, "hello")
+		})
+	}
 }

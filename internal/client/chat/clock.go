@@ -25,6 +25,8 @@ type clockHistory struct {
 	MeasuredAt time.Time     `json:"measured_at"`
 	// Ranges cover the rows up to that measurement, in order.
 	Ranges []offsetRange `json:"ranges"`
+	// WebOffset is a later measurement against the web servers of stock relays, or nil. It postpones no expiry.
+	WebOffset *time.Duration `json:"web_offset,omitempty"`
 }
 
 // offsetRange covers the rows after the previous range, up to LastID.

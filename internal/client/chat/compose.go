@@ -149,12 +149,15 @@ func (c *Service) addGroupHeaders(tx *store.Tx, content *pgpmime.Message, messag
 				return err
 			}
 			member.Address = own.RelayList().Addresses[0]
+			if err := addGossipPermission(tx, content, state); err != nil {
+				return err
+			}
 			continue
 		}
 		if member.Removed && member.Address == "" {
 			continue
 		}
-		public, err := c.findPublicIdentity(tx, member.Fingerprint)
+		public, err := c.selectIdentity(tx, message, state, *member)
 		if err != nil {
 			return err
 		}

@@ -65,14 +65,21 @@ func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (Grou
 }
 
 func (c *Service) addMember(tx *store.Tx, state *group.Group, fingerprint profile.Fingerprint, now time.Time) error {
-	if _, err := contacts.RequireContact(tx, fingerprint); err != nil {
+	contact, err := contacts.RequireContact(tx, fingerprint)
+	if err != nil {
 		return err
 	}
+	isNew := state.FindMember(fingerprint) == nil
 	state.SetMember(fingerprint, false, now)
 	if !state.HasMember(fingerprint) || (len(state.Members) > MaxGroupMembers && len(state.ListMembers()) > MaxGroupMembers) {
 		return fmt.Errorf("group %q is full: %w", state.Name, errGroupFull)
 	}
-	return c.setPublicAddress(tx, state.FindMember(fingerprint))
+	member := state.FindMember(fingerprint)
+	certificate, err := c.ParseCertificate(contact)
+	if err == nil && isNew {
+		member.SharedLocator = group.GetLocatorID(certificate)
+	}
+	return errors.Join(err, c.setPublicAddress(tx, member))
 }
 
 // setPublicAddress gives member an address if they have none, and replaces one that they may be hiding.
@@ -242,10 +249,11 @@ func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, a
 		}
 		subject := state.FindMember(view.Subject)
 		hasLeft := subject != nil && subject.HasLeft
-		isMember = !state.HasMember(c.Fingerprint()) || state.HasMember(view.Sender)
-		previous := state.ListMembers()
-		state.Merge(view, c.Fingerprint(), arrivedAt, isNew)
-		newcomers = listNewcomers(previous, state, view, c.Fingerprint())
+		wasMember := state.HasMember(c.Fingerprint())
+		isMember = !wasMember || state.HasMember(view.Sender)
+		if state.Merge(view, c.Fingerprint(), arrivedAt, isNew); isMember {
+			newcomers = listNewcomers(wasMember, state, view, c.Fingerprint())
+		}
 		isRemovedAfterLeaving = hasLeft && isNew && isMember && view.Subject != view.Sender && !view.HasMember(view.Subject)
 	})
 	if err = errors.Join(err, seenErr); err == nil && isRemovedAfterLeaving {

@@ -1,8 +1,6 @@
 package chat
 
 import (
-	"slices"
-
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
@@ -12,7 +10,7 @@ import (
 )
 
 // A user who has retired their locator hides their addresses from somebody, and only their own devices know
-// from whom. No member passes those addresses on, so the user's devices send them to each new member.
+// from whom. Members pass those addresses on only as shared_address.go says, so the user's devices send them to each new member.
 
 // publicIdentity is what a group may learn of a user.
 type publicIdentity struct {
@@ -21,6 +19,8 @@ type publicIdentity struct {
 	// address is empty if there is none, and certificate may then be nil.
 	address     profile.Address
 	certificate *cert.Certificate
+	// current is nil unless isKnown.
+	current *cert.Certificate
 }
 
 func (c *Service) findPublicIdentity(tx *store.Tx, user profile.Fingerprint) (publicIdentity, error) {
@@ -33,7 +33,7 @@ func (c *Service) findPublicIdentity(tx *store.Tx, user profile.Fingerprint) (pu
 		return publicIdentity{}, err
 	}
 	shared, err := contacts.SelectGossip(tx, current)
-	public, addresses := publicIdentity{isKnown: true, isOutdated: shared != current, certificate: shared}, contact.Addresses
+	public, addresses := publicIdentity{isKnown: true, isOutdated: shared != current, certificate: shared, current: current}, contact.Addresses
 	if shared == nil {
 		return public, err
 	}
@@ -46,15 +46,16 @@ func (c *Service) findPublicIdentity(tx *store.Tx, user profile.Fingerprint) (pu
 	return public, nil
 }
 
-// listNewcomers returns the members whom view has brought together with the user self, who was in the group
-// previous unless that is empty. It leaves out the additions that the sender only passes on.
-func listNewcomers(previous []profile.Fingerprint, state *group.Group, view *group.View, self profile.Fingerprint) []profile.Fingerprint {
+// listNewcomers returns the members whom view, of a member, brings together with the user self. It leaves out the
+// additions that the sender only passes on, and so includes an announced one that another message has overtaken.
+func listNewcomers(wasMember bool, state *group.Group, view *group.View, self profile.Fingerprint) []profile.Fingerprint {
+	isAddition := view.HasMember(view.Subject) && state.HasMember(view.Subject)
 	switch {
 	case !state.HasMember(self):
 		return nil
-	case !slices.Contains(previous, self):
+	case !wasMember || isAddition && view.Subject == self:
 		return state.ListMembers()
-	case state.HasMember(view.Subject) && !slices.Contains(previous, view.Subject):
+	case isAddition:
 		return []profile.Fingerprint{view.Subject}
 	}
 	return nil
@@ -74,14 +75,11 @@ func (c *Service) introduceUser(tx *store.Tx, row store.Message, newcomers []pro
 	if err != nil {
 		return err
 	}
-	isBlocked, err := loadBlockPredicate(tx)
-	if err != nil {
+	if isBlocked, err := hasBlockedMember(tx, state); err != nil || isBlocked {
 		return err
 	}
 	for _, member := range state.ListMembers() {
-		contact, _, err := tx.GetContact(member)
-		contact.Fingerprint = member
-		if err != nil || isBlocked(contact) || contact.IsDeleted() || member == row.Contact && contact.LastSeen.IsZero() {
+		if contact, _, err := tx.GetContact(member); err != nil || contact.IsDeleted() || member == row.Contact && contact.LastSeen.IsZero() {
 			return err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 )
@@ -31,6 +32,23 @@ func parseStamp(text string) int64 {
 	return int64(stamp)
 }
 
+// stampLeadStatePrefix and a chat name how far its stamps are ahead of the device's clock, in milliseconds.
+const stampLeadStatePrefix = "stamp_lead "
+
+// recordStampLead lets the user's stamps run as far ahead as that of the received row. They then keep advancing with
+// the time after a fast clock, and exceed the stamp of row also once that is discarded, deleted or expired.
+func recordStampLead(tx *store.Tx, row store.Message) error {
+	// The arrival keeps a device with a slow clock from running ahead once that is corrected.
+	lead := row.Details.Stamp - max(row.StoredAt.UnixMilli(), row.SortAt.Add(-offsetTolerance).UnixMilli())
+	if lead <= 0 {
+		return nil
+	}
+	if stored, err := profile.LoadJSONState[int64](tx, stampLeadStatePrefix+row.GetChat()); err != nil || lead < stored {
+		return err
+	}
+	return profile.SaveJSONState(tx, stampLeadStatePrefix+row.GetChat(), lead+1)
+}
+
 // setPosition stamps a new outgoing row, names the message that it follows, and raises its SentAt to the
 // present and above that of the user's previous one in the chat.
 func setPosition(tx *store.Tx, row *store.Message) error {
@@ -45,7 +63,11 @@ func setPosition(tx *store.Tx, row *store.Message) error {
 	if err != nil {
 		return err
 	}
-	if stamp := max(now.UnixMilli(), lastStamp+1); stamp < 1<<stampBits {
+	lead, err := profile.LoadJSONState[int64](tx, stampLeadStatePrefix+row.GetChat())
+	if err != nil {
+		return err
+	}
+	if stamp := max(now.UnixMilli()+lead, lastStamp+1); stamp < 1<<stampBits {
 		row.Details.Stamp = stamp
 	}
 	bounds := []time.Time{row.SentAt, now}

@@ -207,7 +207,7 @@ func (c *Service) discardBlockedMessage(tx *store.Tx, incoming *IncomingMail) er
 	row, view := c.decodeRowAndView(incoming)
 	tombstone := newTombstone(row, row.MessageID)
 	tombstone.Details.IsDiscarded = true
-	if err := c.InsertMessage(tx, &tombstone, nil); err != nil {
+	if err := errors.Join(c.InsertMessage(tx, &tombstone, nil), recordStampLead(tx, row)); err != nil {
 		return err
 	}
 	if view == nil {
@@ -259,6 +259,9 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 		if isMember, newcomers, err = c.mergeView(tx, row, view, c.getArrivalTime(incoming), !isDuplicate); err == nil && !isMember && !isDuplicate && group.IsChange(received.Headers) {
 			err = keepEarlyChange(tx, view)
 		}
+		if err == nil && isMember && !isDuplicate {
+			err = recordSharedLocators(tx, view, received)
+		}
 		if err != nil {
 			return row, err
 		}
@@ -269,7 +272,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if isDuplicate || isEmpty {
 		return row, tx.RevokeCancellation(row)
 	}
-	if err := c.resumeTimer(tx, &row, incoming); err != nil {
+	if err := errors.Join(c.resumeTimer(tx, &row, incoming), recordStampLead(tx, row)); err != nil {
 		return row, err
 	}
 	if row.IsDeleted(row.StoredAt) {

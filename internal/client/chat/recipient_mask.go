@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"encoding/base64"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
@@ -85,6 +86,7 @@ func selectByMask(named []profile.Fingerprint, mask []byte) (selected []profile.
 func (c *Service) readRecipients(tx *store.Tx, row store.Message, content pgpmime.Message) (recipients, unsent []profile.Fingerprint, err error) {
 	named := c.listNamedRecipients(row, content)
 	if row.Group == "" && content.Headers[headerRecipientMask] == "" {
+		row.Details.SendDeadline = time.Time{} // The device measures the relay's clock only after the fetch.
 		recipients, err = c.FilterRecipients(tx, row, named, row.StoredAt)
 		return recipients, nil, err
 	}

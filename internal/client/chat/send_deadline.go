@@ -12,15 +12,34 @@ import (
 // device that wrote it. headerExpiresAt has that time by the relay's clock, in Unix seconds.
 const headerExpiresAt = "vostok-expires-at"
 
+// RecordWebClockOffset records how far the web servers of the user's relays, all of them stock relays, are ahead of the device.
+func RecordWebClockOffset(tx *store.Tx, offset time.Duration) error {
+	history, err := profile.LoadJSONState[clockHistory](tx, clockStateName)
+	if err != nil {
+		return err
+	}
+	history.WebOffset = &offset
+	return profile.SaveJSONState(tx, clockStateName, history)
+}
+
+// findRelayOffset returns the last measurement of how far the relay's clock is ahead, or 0.
+func findRelayOffset(tx *store.Tx) (offset time.Duration, found bool, err error) {
+	history, err := profile.LoadJSONState[clockHistory](tx, clockStateName)
+	if history.WebOffset != nil {
+		return *history.WebOffset, true, err
+	}
+	return history.Offset, !history.MeasuredAt.IsZero(), err
+}
+
 // encodeSendDeadline leaves the header out if no relay has ever told the time.
 func encodeSendDeadline(tx *store.Tx, row store.Message, headers map[string]string) error {
 	deadline := row.Details.SendDeadline
 	if deadline.IsZero() && !row.ExpiresAt.IsZero() {
-		history, err := profile.LoadJSONState[clockHistory](tx, clockStateName)
-		if err != nil || history.MeasuredAt.IsZero() {
+		offset, found, err := findRelayOffset(tx)
+		if err != nil || !found {
 			return err
 		}
-		deadline = row.ExpiresAt.Add(history.Offset)
+		deadline = row.ExpiresAt.Add(offset)
 	}
 	if !deadline.IsZero() {
 		headers[headerExpiresAt] = strconv.FormatInt(deadline.Unix()+1, 10)
@@ -45,6 +64,6 @@ func isPastSendDeadline(tx *store.Tx, row store.Message, now time.Time) (bool, e
 	if row.Details.SendDeadline.IsZero() {
 		return false, nil
 	}
-	history, err := profile.LoadJSONState[clockHistory](tx, clockStateName)
-	return !now.Add(history.Offset).Before(row.Details.SendDeadline), err
+	offset, _, err := findRelayOffset(tx)
+	return !now.Add(offset).Before(row.Details.SendDeadline), err
 }

@@ -19,8 +19,9 @@ func hasRetiredLocator(previous, current *cert.Certificate) bool {
 }
 
 // keepPublicCertificate keeps previous for SelectGossip, if current is the first certificate that its holder hides.
+// With the same locator, previous is hidden too: an earlier release signed no flag.
 func keepPublicCertificate(tx *store.Tx, previous, current *cert.Certificate) error {
-	if previous.ForbidsGossip() || !current.ForbidsGossip() && !hasRetiredLocator(previous, current) {
+	if previous.ForbidsGossip() || !hasRetiredLocator(previous, current) {
 		return nil
 	}
 	name := store.PublicCertificateStatePrefix + previous.Fingerprint().String()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -32,21 +33,28 @@ func (c *Client) checkExpiryClock(ctx context.Context) error {
 		return err
 	}
 	mark, routes, stockCount := c.Clock.Mark(), facts.ListRoutes(""), 0
-	var offsets []time.Duration
+	var offsets, webOffsets []time.Duration
 	for _, route := range routes {
 		offset, err := c.Records.MeasureClockOffset(ctx, sendRefreshTimeout, func(ctx context.Context) (api.Info, error) {
 			return c.API.GetInfo(ctx, route.Domain())
 		})
 		if errors.Is(err, api.ErrUnsupported) {
-			if stockCount++; stockCount == len(routes) {
-				c.clockCheckedAt.Store(&mark) // No relay will ever tell the time.
-			}
+			stockCount++
+		}
+		if dated, ok := errors.AsType[*api.DatedError](err); ok {
+			webOffsets = append(webOffsets, c.Records.ComputeOffsetSince(dated.Date, c.Clock.Mark()))
 		}
 		if err != nil {
 			continue
 		}
 		if offsets = append(offsets, offset); offset == 0 {
 			break
+		}
+	}
+	apply := c.Chat.ApplyClockOffset
+	if stockCount == len(routes) {
+		if offsets, apply = webOffsets, chat.RecordWebClockOffset; len(offsets) == 0 && stockCount > 0 {
+			c.clockCheckedAt.Store(&mark) // No relay will ever tell the time.
 		}
 	}
 	if len(offsets) == 0 {
@@ -56,7 +64,7 @@ func (c *Client) checkExpiryClock(ctx context.Context) error {
 	offset := slices.MinFunc(offsets, func(first, second time.Duration) int { return cmp.Compare(first.Abs(), second.Abs()) })
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
 		tx.OnCommit(func() { c.clockCheckedAt.Store(&mark) })
-		return c.Chat.ApplyClockOffset(tx, offset)
+		return apply(tx, offset)
 	})
 }
 

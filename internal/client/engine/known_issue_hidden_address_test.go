@@ -4,10 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/knownissue"
 )
 
-// Only the mover's devices know whether the new member may have the address. Until one of them has synced,
+// The mover has not written to the group since the move, so only their devices know whether the new member may have the address. Until one has synced,
 // the member writes to the retired one, and Delta Chat does not repeat that.
 func TestKnownIssueNewMemberLacksAHiddenAddressUntilTheMoverSyncs(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)
@@ -19,4 +20,16 @@ func TestKnownIssueNewMemberLacksAHiddenAddressUntilTheMoverSyncs(t *testing.T) 
 	erin.syncUntilStored("Added " + erin.getFirstLogin().Address.String() + ".")
 	actual, expected := erin.listContactAddresses(alice), alice.getCertificate().RelayList().Addresses
 	knownissue.ExpectFailure(t, slices.Equal(actual, expected), "the new member has the addresses %q, expected %q", actual, expected)
+}
+
+// The adder cannot tell a blocked contact from a new member whose first messages would be lost without the address.
+func TestKnownIssueAdditionOfABlockedDeltaChatUserRevealsASharedAddress(t *testing.T) {
+	group, alice, bob, _ := startGroup(t)
+	mallory := bob.importOtherProgram("mallory@relay2.test")
+	requireNoError(t, alice.Block(alice.importOtherProgram("mallory@relay2.test")))
+	alice.retireLocator(3)
+	alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	bob.syncUntilStored("2")
+	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, mallory))
+	knownissue.ExpectFailure(t, !bob.revealsAddress(group.ID, alice), "the addition has the hidden address")
 }

@@ -1,11 +1,21 @@
 package engine
 
 import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay/relaytest"
 )
 
 // sendWithoutKey sends a group message with a timer of 1 hour from a sibling of laptop that lacks erin's key.
@@ -67,5 +77,65 @@ func TestLateSiblingRepeatsNoExpiredMessage(t *testing.T) {
 	bob.syncUntilStored("3")
 	if slices.Contains(bob.listInbox(), "2") {
 		t.Error("the sibling has repeated the message hours after its expiry")
+	}
+}
+
+// startStockWebServer gives the first relay of file a web server without the API, whose Date is getTime.
+func startStockWebServer(t *testing.T, file *network.File, authority *testnet.Authority, getTime func() time.Time) {
+	certificatePEM, keyPEM, err := authority.Issue(file.Relays[0].Domain)
+	requireNoError(t, err)
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	requireNoError(t, err)
+	web := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Date", getTime().UTC().Format(http.TimeFormat))
+		http.NotFound(writer, request)
+	}))
+	web.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	web.StartTLS()
+	t.Cleanup(web.Close)
+	file.Relays[0].HTTPSPort = web.Listener.Addr().(*net.TCPAddr).Port
+}
+
+// Bob's relay has deleted the address that Alice writes to. Only her sibling learns his new one.
+func TestFastSiblingResendsUntilTheRelaysDeadline(t *testing.T) {
+	t.Parallel()
+	for _, isStock := range []bool{false, true} {
+		for delay, expected := range map[time.Duration]bool{0: true, 65 * time.Minute: false} {
+			t.Run(fmt.Sprintf("stock=%t delay=%v", isStock, delay), func(t *testing.T) {
+				t.Parallel()
+				var relays *relaytest.Network
+				var options relaytest.Options
+				if isStock {
+					options.StockIndexes, options.EditNetworkFile = []int{0}, func(file *network.File, authority *testnet.Authority) {
+						startStockWebServer(t, file, authority, func() time.Time { return relays.Clock().Now() })
+					}
+				}
+				relays = relaytest.Start(t, 3, options)
+				alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 1)
+				alice.importDevice(bob)
+				laptop := alice.linkSibling()
+				requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+				syncInTurn(laptop, alice, bob)
+				requireNoError(t, bob.DeleteContact(alice.Fingerprint())) // Alice gets no update.
+				former := bob.getFirstLogin().Address
+				_, err := bob.Move(t.Context(), relays.Domain(2), move.Options{Now: true, RetireLocator: true})
+				requireNoError(t, err)
+				_, err = relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Action: server.AccountDelete, Address: former.String()})
+				requireNoError(t, err)
+				_, err = alice.Send(t.Context(), bob.Fingerprint(), "2")
+				requireNoError(t, err)
+				relays.WaitUntilSettled()
+				relays.Clock().Jump(delay)
+				laptop = laptop.openWithClockOffset(3 * time.Hour)
+				syncDevices(laptop)
+				laptop.importDevice(bob)
+				syncDevices(laptop, laptop)
+				laptop.sendText(bob, "3", chat.MessageStateSubmitted)
+				bob.syncUntilStored("3")
+				if actual := slices.Contains(bob.listInbox(), "2"); actual != expected {
+					t.Errorf("the sibling has resent the message: %t, expected %t", actual, expected)
+				}
+			})
+		}
 	}
 }

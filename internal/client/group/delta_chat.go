@@ -34,12 +34,9 @@ func (v *View) replacesName(g *Group, arrivedAt int64) bool {
 	return v.Name != g.Name && (keepsTimestamp || v.isClockReading(v.NamedAt, arrivedAt) && (g.NamedAt > arrivedAt || v.hasSeen(g.NamedAt, v.NamedAt)))
 }
 
-// replacesEntry reports whether announced follows stored whatever their timestamps are. In doubt, the
+// replacesEntry reports whether announced, which reverses stored, follows it whatever their timestamps are. In doubt, the
 // member is removed.
 func (v *View) replacesEntry(stored, announced Member, arrivedAt int64) bool {
-	if stored.Removed == announced.Removed {
-		return false
-	}
 	latest := stored.getLatestTimestamp()
 	hasSeen := v.hasSeen(latest, announced.ChangedAt)
 	isFutureOverridden := latest > arrivedAt && v.isClockReading(announced.ChangedAt, arrivedAt)

@@ -43,6 +43,8 @@ type Member struct {
 	// GossipedVersion is the version of the member's relay list that this device
 	// last gossiped, or nil if it has not since the member was added.
 	GossipedVersion *uint32 `json:"gossiped_version,omitempty"`
+	// SharedLocator is the GetLocatorID of the member's hidden certificates that this group may have, or empty.
+	SharedLocator string `json:"shared_locator,omitempty"`
 }
 
 // Group is one device's view of a group.

@@ -111,6 +111,12 @@ func BuildRenameHeaders(previousName string) map[string]string {
 	return map[string]string{headerNameChanged: previousName}
 }
 
+// GetAddedMember returns the member whose addition headers announce, or "".
+func GetAddedMember(headers map[string]string) cert.Fingerprint {
+	fingerprint, _ := cert.ParseFingerprint(headers[headerAdded+fingerprintSuffix])
+	return fingerprint
+}
+
 // GetRemovedMember returns the member whose removal headers announce, or "".
 func GetRemovedMember(headers map[string]string) cert.Fingerprint {
 	fingerprint, _ := cert.ParseFingerprint(headers[headerRemoved+fingerprintSuffix])

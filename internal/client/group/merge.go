@@ -10,7 +10,8 @@ import (
 
 const (
 	// maxFreeTimestamp is above any reading of a clock. Beyond it, one message raises a timestamp by
-	// at most maxTimestampStep, so that no member can leave an entry without a successor.
+	// at most maxTimestampStep, so that no member can leave an entry without a successor. Devices then
+	// differ by the steps that each has taken, so an announced change wins over any such timestamp.
 	maxFreeTimestamp = 1 << 40
 	maxTimestampStep = 1024
 )
@@ -98,7 +99,7 @@ func (g *Group) mergeName(view *View, origin Origin, isNew bool) {
 		return
 	}
 	namedAt := limitTimestamp(view.NamedAt, g.NamedAt, isNew)
-	if isNew && view.IsRename && !view.IsCausal && view.replacesName(g, origin.StoredAt) {
+	if isNew && view.IsRename && (g.NamedAt > maxFreeTimestamp && g.Name != view.Name || !view.IsCausal && view.replacesName(g, origin.StoredAt)) {
 		namedAt = max(namedAt, g.NamedAt+1)
 	}
 	if g.Name == "" || cmp.Or(cmp.Compare(namedAt, g.NamedAt), cmp.Compare(g.Name, view.Name)) >= 0 {
@@ -115,7 +116,8 @@ func (g *Group) resolveTimestamp(view *View, member Member, origin Origin, isNew
 	case member.Fingerprint == view.Sender && !member.Removed && g.HasMember(view.Sender):
 		// A member cannot renew their own membership to outlast a removal.
 		member.Origin.IgnoredTimestamp, member.ChangedAt = member.ChangedAt, -1
-	case isNew && member.Fingerprint == view.Subject && !view.IsCausal && view.replacesEntry(*stored, member, origin.StoredAt):
+	case !isNew || member.Fingerprint != view.Subject || stored.Removed == member.Removed:
+	case stored.ChangedAt > maxFreeTimestamp || !view.IsCausal && view.replacesEntry(*stored, member, origin.StoredAt):
 		member.ChangedAt = max(member.ChangedAt, stored.getLatestTimestamp()+1)
 	}
 	return member

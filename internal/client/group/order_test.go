@@ -143,3 +143,23 @@ func TestMutualRemovalsConvergeWithTheNextMessages(t *testing.T) {
 		t.Errorf("members are %v and %v, expected the same", first.ListMembers(), second.ListMembers())
 	}
 }
+
+// Member 3 sends its steps to the observer alone.
+func TestRepeatedTimestampStepsPreventNoChange(t *testing.T) {
+	target, now := formatFingerprint(2), start.Add(time.Hour)
+	remover, observer, pinner := newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3)
+	pinner.FindMember(target).ChangedAt, pinner.NamedAt = 1<<48, 1<<48
+	for range 100 {
+		observer.Merge(transmit(pinner, 3), formatFingerprint(1), now, true)
+	}
+	remover.Merge(transmit(observer, 1), formatFingerprint(0), now, true)
+	observer.Merge(announceMember(remover, 0, 2, true, now), formatFingerprint(1), now, true)
+	remover.Rename("other", now)
+	observer.Merge(transmitAt(remover, 0, now, BuildRenameHeaders("name")), formatFingerprint(1), now, true)
+	remover.Merge(transmit(observer, 1), formatFingerprint(0), now, true)
+	for _, state := range []*Group{remover, observer} {
+		if state.HasMember(target) || state.Name != "other" {
+			t.Errorf("the group %q has the members %v, expected \"other\" without %s", state.Name, state.ListMembers(), target)
+		}
+	}
+}

@@ -3,6 +3,9 @@ package store
 import (
 	"errors"
 	"testing"
+
+	"example.org/vostok/internal/client/group"
+	"example.org/vostok/internal/format/cert/certtest"
 )
 
 func TestGroupMigrationKeepsPinsAndDepartures(t *testing.T) {
@@ -23,5 +26,26 @@ func TestGroupMigrationKeepsPinsAndDepartures(t *testing.T) {
 			t.Errorf("group = %+v, expected that only B has left", migrated)
 		}
 		return err
+	})
+}
+
+func TestGroupMigrationSharesOnlyUnpinnedLocators(t *testing.T) {
+	certificate := certtest.NewUser(t, "alice@relay1.test").Certificate
+	mover := certificate.Fingerprint()
+	mustUpdate(t, createStore(t, t.TempDir()), func(tx *Tx) error {
+		err := tx.PutContact(Contact{Fingerprint: mover, Certificate: certificate.Bytes()})
+		for id, pin := range map[string]string{"pinned": `,"pinned_certificate":"AQI="`, "unpinned": ""} {
+			_, insertErr := tx.execute("INSERT INTO groups (id, state) VALUES (?, ?)", id, []byte(`{"id":"`+id+`","members":[{"fingerprint":"`+mover.String()+`"`+pin+`}]}`))
+			err = errors.Join(err, insertErr)
+		}
+		if err := errors.Join(err, migrateGroups(tx)); err != nil {
+			return err
+		}
+		for id, expected := range map[string]string{"pinned": "", "unpinned": group.GetLocatorID(certificate)} {
+			if migrated, _, err := tx.GetGroup(id); err != nil || migrated.Members[0].SharedLocator != expected {
+				t.Errorf("group = %+v, expected the shared locator %q; error %v", migrated, expected, err)
+			}
+		}
+		return nil
 	})
 }
