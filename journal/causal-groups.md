@@ -40,6 +40,7 @@ Only other senders get the rules in `delta_chat.go`, and those read the relay's 
 time before a change costs one request per change, and gives the difference between the last two columns.
 
 Without a limit for future timestamps, a member could send the greatest number and never be removed. Above 2^40, one message therefore raises a timestamp by at most 1,024.
+That alone was not enough: 100 messages to one device put it 100 steps ahead, and it then undid everybody else's removals and renamings. An announced change now wins over such a timestamp.
 
 Two further rules for Delta Chat were tried and dropped. Letting its announced addition win through `References` changed the last row to 100 / 4 / 70.
 Also accepting a timestamp up to 61 seconds after the message's date gave 101 / 4 / 71.
@@ -64,3 +65,13 @@ a permission that overtook the addition of a blocked contact. No permission can 
 | That bit, and the mover's device introduces itself to each new member | Chosen. It costs one hidden message per addition, and only for users who have retired their locator. |
 
 The bit is in the flags byte of an existing notation, so that an update keeps its size.
+
+That design lost mail which 8252bf8 delivered. With real processes, the mover offline and their former relay dead, the first message of a new Delta Chat member arrived
+in 3 of 3 set-ups on 8252bf8 (an addition, a new group, a contact made after the move), and in none afterwards. The adder cannot tell that member from a blocked contact,
+so one of the two must be wrong.
+
+| Option | Outcome |
+|---|---|
+| The adder forwards the new member's mail to the mover | No leak, but it misses one-to-one mail, and Delta Chat does not encrypt to a member whose key it lacks. Not built. |
+| The permission of 8252bf8, used by all members in all messages | Brings back both leaks |
+| That permission, bound to the locator, and used only in the message that brings the mover together with a user of another program | Chosen. All 3 set-ups deliver, and both leaks stay closed. A blocked contact who uses Delta Chat gets the address if a member adds them, as on 8252bf8. |

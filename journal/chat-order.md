@@ -19,6 +19,10 @@ Each message now has a stamp: the time, or the chat's greatest stamp plus 1.
 The first two were rejected by argument, not built. Delta Chat has no stamps, so its messages keep the rules of parent and author, with two corrections: an earlier
 message of the author outranks a later one, and a row moves behind its author's previous one only if it was stored after that.
 
+Adding 1 to the greatest stamp was too little. After one message from a clock that was a year fast, a member who had blocked its author or deleted it wrote before it, which
+8252bf8 got right, and concurrent messages were ordered by count for a year. A device now stores how far a chat's stamps are ahead of its clock, and adds that lead.
+A message whose writer had not yet fetched the first fast one still sorts before that. A receiver could correct this only from its own arrival times, and devices would then disagree.
+
 ## Comparison of linked devices
 
 A device now compares a digest with the rows that it had when it read that mail, since both devices read one mailbox in one order. Covering all rows instead would
@@ -33,6 +37,9 @@ Raising it above the user's messages to groups with that contact as well gives t
 
 A message carries its expiry by the relay's clock, which the device already measures if it has a timer, and linked devices stop sending at that time. Each still shows the message
 for a whole period from its own fetch. A change of the timer is dated above the previous one, and stamped messages are merged by that date alone.
+
+A device measures the relay's clock after a fetch, so the fetch must not apply the deadline: a fast device then never resent a one-to-one message. A stock relay has no API for the
+time, but its web server sends a `Date`. That sets only the deadline, and postpones no expiry.
 
 On a stock relay, a restored profile could not tell fetched mail from unfetched, and restarted its timers. That was judged impossible to fix, but IMAP has keywords: a device
 now sets one on what it has stored, for one more round trip per batch on such relays. `\Seen` was not used, because a relay may delete seen mail earlier.
