@@ -27,6 +27,8 @@ const (
 	maxReplySize = 64 << 10
 	// initialWindowSize and its double exceed the stock relays' burst of 10 by little.
 	initialWindowSize = 4
+	// maxStockWindowSize deferred mails, with two failed commands each, stay below the 20 after which Postfix hangs up.
+	maxStockWindowSize = 8
 	// codeClosing ends the connection and says nothing about the message.
 	codeClosing = 421
 	// codeInsufficientStorage concerns one message, unlike the codes of a rate limit.
@@ -142,7 +144,7 @@ func (s *session) sendBatch(ctx context.Context, mails []Mail) (results []Result
 			if last := results[len(results)-1].Err; isRateLimit(last) {
 				s.windowSize = initialWindowSize
 				results = append(results, slices.Repeat([]Result{{Err: last}}, len(mails)-len(results))...)
-			} else if len(window) == s.windowSize {
+			} else if len(window) == s.windowSize && (s.takesIDs || s.windowSize < maxStockWindowSize) {
 				s.windowSize *= 2
 			}
 		}

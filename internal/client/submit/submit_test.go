@@ -138,7 +138,7 @@ func TestEachMailOfABatchHasItsOwnResult(t *testing.T) {
 func TestWindowGrowsUntilTheRelayDefers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const roundTrip = 60 * time.Millisecond
-		opened := scriptedServer{extensions: extensionSets[2], replyDelay: roundTrip}.openSession(t)
+		opened := scriptedServer{extensions: extensionSets[2] + "\r\n250-" + api.DeliveryIDKeyword, replyDelay: roundTrip}.openSession(t)
 		for _, step := range []struct {
 			code           string
 			roundTripCount int
@@ -151,6 +151,15 @@ func TestWindowGrowsUntilTheRelayDefers(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestWindowAtAStockRelayStaysBelowTheErrorLimitOfPostfix(t *testing.T) {
+	const errorLimit, errorsPerMail = 20, 2
+	opened := scriptedServer{extensions: extensionSets[2]}.openSession(t)
+	_, err := opened.sendBatch(t.Context(), slices.Repeat([]Mail{newMail("250", 250, 100)}, 50))
+	if err != nil || opened.windowSize*errorsPerMail >= errorLimit {
+		t.Errorf("the window has %d mails (error %v), expected fewer than %d", opened.windowSize, err, errorLimit/errorsPerMail)
+	}
 }
 
 func TestTimeoutMeasuresProgress(t *testing.T) {
