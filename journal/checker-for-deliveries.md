@@ -13,10 +13,11 @@ With queries, the planted bug that forwards nothing went unnoticed by this rule:
 Guessing the list from later events cannot work, since none may contain it. The client now emits `ChangeProposed` first.
 
 **Exemptions.** `contact_relay_outage_over_10m` and `reply_lost_for_over_6m` are gone: a sender asks before it repeats.
+One case of the first remains, as `former_relay_returned_after_10m`: the contact leaves a relay that is down with the only copy, so the sender must repeat it, and that relay then returns and forwards it.
 I also deleted the rule that a sender need not use a newer address while a mailbox has the mail. Seed 66 showed that this went too far: the
 contact had only added an address. The rule now holds while that mailbox is listed.
 
-**Late losses.** The generator now lets a relay lose mail that has waited for 20 to 120 days. With 200 days, 7 of 400 seeds repeated updates: the
+**Late losses.** The generator now lets a relay lose mail that has waited for 20 to 75 days. With 200 days, 7 of 400 seeds repeated updates: the
 mover returns after the fetched index has forgotten them. That limit has its own schedule among the known issues.
 
 **The model's seven bugs** are planted in the product, and each is caught. Three needed care:

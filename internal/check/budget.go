@@ -24,6 +24,8 @@ const (
 	causePublishedLate = "change_published_late"
 	// Repeats only: a relay of the contact lost the first copy, or the record of its fetch.
 	causeContactRelayLostData = "contact_relay_lost_data"
+	// Repeats only: a relay that the contact has left was down for deathThreshold with the first copy, and then forwarded it.
+	causeFormerRelayReturned = "former_relay_returned_after_10m"
 )
 
 // checkReceivedUpdates judges the updates that recipient got from one mover.
@@ -197,7 +199,29 @@ func (s surplus) findRepeatCause() string {
 	if s.hasRollback(s.recipient.relays) || s.hasLostRelay(s.recipient.relays) {
 		return causeContactRelayLostData
 	}
+	if s.hasFormerRelayReturned() {
+		return causeFormerRelayReturned
+	}
 	return s.findLeaseCause()
+}
+
+// hasFormerRelayReturned reports whether the relay of a removed address was unreachable for deathThreshold, and returned in the period.
+func (s surplus) hasFormerRelayReturned() bool {
+	for index, list := range s.recipient.lists {
+		for position, target := range list.relays {
+			isLeft := slices.ContainsFunc(s.recipient.lists[index+1:], func(later *ownList) bool {
+				return later.earliest <= s.period.end && !slices.Contains(later.mailboxes, list.mailboxes[position])
+			})
+			if isLeft && slices.ContainsFunc(s.holders, func(holder relay) bool {
+				return slices.ContainsFunc(s.faults.listLinkOutages(holder, target).merge(), func(outage interval) bool {
+					return s.period.start < outage.end && outage.end <= s.period.end && outage.end-outage.start >= deathThreshold
+				})
+			}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findSecondSetCause returns the limit under which one burst may cost two of updates, or "".

@@ -301,3 +301,25 @@ func TestRecordRelayReplacementAfterAProposedMoveIsNoChange(t *testing.T) {
 	save.Kind = history.ChangeProposed
 	requireVerdict(t, judgeEvents(slices.Concat(common[:1], events{save}, common[1:])), "")
 }
+
+func TestOnlyALongOutageOfAFormerRelayExemptsARepeat(t *testing.T) {
+	const newAddress = "bob@e.test"
+	copies := events{deliverUpdate(30*time.Minute, movedVersion, 1), deliverUpdate(40*time.Minute, movedVersion, 2)}
+	for index := range copies {
+		copies[index].Mailbox = history.Digest(newAddress)
+	}
+	common := slices.Concat(moveAlice(), changeList(15*time.Minute, bob, initialAddresses[bob], 3, newAddress), copies)
+	for name, test := range map[string]struct {
+		outage   history.Event
+		isExempt bool
+	}{
+		"former relay for 10 minutes":  {failRelay("b.test", 14*time.Minute, 24*time.Minute, history.Outage), true},
+		"former relay for 9 minutes":   {failRelay("b.test", 14*time.Minute, 23*time.Minute, history.Outage), false},
+		"current relay for 10 minutes": {failRelay("e.test", 14*time.Minute, 24*time.Minute, history.Outage), false},
+	} {
+		summary := judgeEvents(slices.Concat(common, events{test.outage}))
+		if isExempt := summary.Exemptions["repeat_"+causeFormerRelayReturned] == 1; isExempt != test.isExempt || (summary.Promises.NoRepeats.Violations == 0) != isExempt {
+			t.Errorf("%s: the exemptions are %v, with %d violations, expected an exemption: %t", name, summary.Exemptions, summary.Promises.NoRepeats.Violations, test.isExempt)
+		}
+	}
+}

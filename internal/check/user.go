@@ -463,5 +463,10 @@ func (d *device) findOwnList(at time.Duration) *ownList {
 			found = list
 		}
 	}
+	for _, event := range d.accountEvents {
+		if event.Kind == history.OwnListSeen && event.At <= at && at < d.findLoss(event.At) && event.Version > found.version {
+			found = d.owner.findList(event.Version)
+		}
+	}
 	return found
 }
