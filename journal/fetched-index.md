@@ -14,6 +14,9 @@ recipient's relay. That needs an answer which is never wrongly `stored` or `fetc
 An offline command commits without an epoch. The first design advanced the stored position whenever the row existed. A restore would then have
 given its own commits the positions of the lost ones. `accept-damage` leaves a row on its node, so a follower that gave up blobs begins a new lineage when it next leads.
 
+On three real nodes, a client sent 122 messages during five elections (kill, pause, SIGTERM) and a restart of all nodes. That caused no resend, and 2 queries, one during each pause.
+The `detach` of a node that lacked five further messages caused exactly 5 queries and 5 resends. `docs/performance.md` has the figures for 80,000 mailboxes.
+
 ## IDs in entries
 
 The numbers of an entry are stored as differences, which would cost a random ID 9 or 10 bytes. So a bit announces 8 plain bytes, and the rows of

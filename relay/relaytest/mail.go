@@ -35,13 +35,20 @@ func (n *Network) SubmitMail(login api.Credentials, message []byte, recipients .
 }
 
 // GetLastCursor returns the cursor that acknowledges all mail of a mailbox.
-func (n *Network) GetLastCursor(login api.Credentials) (cursor api.DeviceCursor) {
+func (n *Network) GetLastCursor(login api.Credentials) api.DeviceCursor {
 	n.t.Helper()
-	n.requireNoError(useMailbox(n.t.Context(), n.network, login, func(_ *imapclient.Client, selected *imap.SelectData) error {
+	cursor, err := GetLastCursor(n.t.Context(), n.network, login)
+	n.requireNoError(err)
+	return cursor
+}
+
+// GetLastCursor is Network.GetLastCursor for relays that run elsewhere.
+func GetLastCursor(ctx context.Context, relays *network.Network, login api.Credentials) (cursor api.DeviceCursor, err error) {
+	err = useMailbox(ctx, relays, login, func(_ *imapclient.Client, selected *imap.SelectData) error {
 		cursor = api.DeviceCursor{UIDValidity: selected.UIDValidity, UID: uint32(selected.UIDNext) - 1}
 		return nil
-	}))
-	return cursor
+	})
+	return cursor, err
 }
 
 // FetchMail returns all messages of a mailbox over IMAP, and changes nothing.

@@ -69,11 +69,7 @@ func (s *Server) startNode(membership replica.Membership, clusterSocket net.List
 		if err := prepareStore(ctx, database, s.config.Domain); err != nil {
 			return err
 		}
-		if err := s.activateServices(ctx, database, func(service network.Service) net.Listener { return queues[service].Attach() }); err != nil {
-			return err
-		}
-		<-ctx.Done()
-		return s.deactivateServices()
+		return s.serveTerm(ctx, database, func(service network.Service) net.Listener { return queues[service].Attach() })
 	}
 	node, err := replica.Start(options)
 	if err != nil {

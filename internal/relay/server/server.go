@@ -159,7 +159,8 @@ func (s *Server) startAlone(ctx context.Context) (err error) {
 	if err := s.bindSockets(); err != nil {
 		return err
 	}
-	return s.activateServices(ctx, s.store, s.attachSocket)
+	_, err = s.activateServices(ctx, s.store, s.attachSocket)
+	return err
 }
 
 func (s *Server) attachSocket(service network.Service) net.Listener {

@@ -25,6 +25,7 @@ import (
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/uptime"
+	"example.org/vostok/internal/relay/witness"
 )
 
 // services is everything that acts on the store. It is built from the store
@@ -51,6 +52,9 @@ type services struct {
 	routes []httpd.Route
 	api    *httpd.Handler
 
+	// outdated gets at most one value, from the witness task of a leader.
+	outdated chan *witness.OutdatedError
+
 	cancel     context.CancelFunc
 	sockets    []net.Listener
 	servers    map[network.Service]protocolServer
@@ -64,12 +68,12 @@ type protocolServer interface {
 }
 
 // activateServices starts the services on database, and makes them the current ones.
-func (s *Server) activateServices(ctx context.Context, database *store.Store, attach func(network.Service) net.Listener) (err error) {
+func (s *Server) activateServices(ctx context.Context, database *store.Store, attach func(network.Service) net.Listener) (_ *services, err error) {
 	s.servicesMutex.Lock()
 	defer s.servicesMutex.Unlock()
 	s.store = database
 	s.services, err = s.startServices(ctx, attach)
-	return err
+	return s.services, err
 }
 
 // deactivateServices stops the current services, if there are any.
@@ -137,7 +141,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 }
 
 func (s *Server) buildServices(ctx context.Context) (*services, error) {
-	set := &services{}
+	set := &services{outdated: make(chan *witness.OutdatedError, 1)}
 	if err := s.store.BeginEpoch(ctx); err != nil {
 		return nil, err
 	}

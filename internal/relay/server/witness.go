@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
@@ -58,7 +60,11 @@ func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 		}
 		err = publisher.Run(ctx)
 		if outdated, isOutdated := errors.AsType[*witness.OutdatedError](err); isOutdated {
-			s.background.Go(func() { s.restartAbove(set, outdated) })
+			if publisher.IsCluster {
+				set.outdated <- outdated
+			} else {
+				s.background.Go(func() { s.restartAbove(set, outdated) })
+			}
 			<-ctx.Done()
 		} else if err != nil {
 			s.stopServing(err)
@@ -67,7 +73,33 @@ func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 	}
 }
 
-// restartAbove replaces set with services that continue above the UIDs of a later copy.
+// serveTerm runs the services of a leader until ctx ends. If all three stores are old copies, it
+// restarts them above the UIDs of the later ones.
+func (s *Server) serveTerm(ctx context.Context, database *store.Store, attach func(network.Service) net.Listener) error {
+	for {
+		set, err := s.activateServices(ctx, database, attach)
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return s.deactivateServices()
+		case outdated := <-set.outdated:
+			if err := s.stopAndContinueAbove(ctx, outdated); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *Server) stopAndContinueAbove(ctx context.Context, outdated *witness.OutdatedError) error {
+	if err := s.deactivateServices(); err != nil {
+		return err
+	}
+	return outdated.ContinueAbove(ctx, s.buildWitnessOptions(), mailbox.ContinueAbove)
+}
+
+// restartAbove replaces the set of a one-node relay with services that continue above the UIDs of a later copy.
 func (s *Server) restartAbove(set *services, outdated *witness.OutdatedError) {
 	s.lifecycleMutex.Lock()
 	defer s.lifecycleMutex.Unlock()
@@ -77,12 +109,10 @@ func (s *Server) restartAbove(set *services, outdated *witness.OutdatedError) {
 	if !isCurrent {
 		return
 	}
-	ctx, err := context.Background(), s.deactivateServices()
+	ctx := context.Background()
+	err := s.stopAndContinueAbove(ctx, outdated)
 	if err == nil {
-		err = outdated.ContinueAbove(ctx, s.buildWitnessOptions(), mailbox.ContinueAbove)
-	}
-	if err == nil {
-		err = s.activateServices(ctx, s.store, s.attachSocket)
+		_, err = s.activateServices(ctx, s.store, s.attachSocket)
 	}
 	if err != nil {
 		s.stopServing(err)

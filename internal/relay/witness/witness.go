@@ -96,7 +96,7 @@ func (o Options) isSupersededBy(local state, remote statement) bool {
 	return remote.generation > local.generation && remote.isCluster && !o.IsCluster && !local.isTakingOver
 }
 
-// OutdatedError means that a later copy of a one-node relay's store has served.
+// OutdatedError means that a later copy of the store has served.
 type OutdatedError struct{ newest statement }
 
 func (e *OutdatedError) Error() string {
@@ -104,10 +104,10 @@ func (e *OutdatedError) Error() string {
 }
 
 // ContinueAbove adopts the later copy's generation, and calls skipUIDs in the same transaction, with
-// the UID skip that the copy has served with. No service may be using the store.
+// the UID skip that the copy has served with. No service may be using the store. It fails on a
+// former leader that has met the generation of its successor, since that can commit nothing.
 func (e *OutdatedError) ContinueAbove(ctx context.Context, options Options, skipUIDs func(tx *store.Tx, uidSkip uint64) error) error {
-	options.Logger.Warn("a later copy of this store has served; continuing as after a restore", "newest_generation", e.newest.generation)
-	return options.Store.Update(ctx, func(tx *store.Tx) error {
+	err := options.Store.Update(ctx, func(tx *store.Tx) error {
 		local, err := loadState(tx)
 		if err != nil {
 			return err
@@ -116,6 +116,10 @@ func (e *OutdatedError) ContinueAbove(ctx context.Context, options Options, skip
 		local.save(tx)
 		return skipUIDs(tx, e.newest.uidSkip)
 	})
+	if err == nil {
+		options.Logger.Warn("a later copy of this store has served; continuing as after a restore", "newest_generation", e.newest.generation)
+	}
+	return err
 }
 
 // Check asks the witnesses through getRecord, and returns ErrSuperseded or an OutdatedError if the store
@@ -244,7 +248,7 @@ func (p *Publisher) publish(ctx context.Context, local state, deadline time.Time
 			case result.Error == nil:
 			case remote.generation < local.generation:
 				silent = append(silent, operations[index].Relay)
-			case p.IsCluster || p.OverwritesRecords:
+			case p.OverwritesRecords:
 				newestGeneration, p.UIDSkip = max(newestGeneration, remote.generation), max(p.UIDSkip, remote.uidSkip)
 			// This generation is the store's own, so another record with the same one is from a later copy.
 			case p.isSupersededBy(state{generation: local.generation - 1, isTakingOver: local.isTakingOver}, remote):
