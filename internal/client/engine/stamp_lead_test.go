@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/knownissue"
 )
 
 func (d *testDevice) expectGroupHistory(groupID string, expected ...string) {
@@ -56,4 +57,19 @@ func TestTimeOrdersConcurrentMessagesAfterAFastClock(t *testing.T) {
 	for _, reader := range []*testDevice{bob, carol} {
 		reader.expectGroupHistory(group.ID, "1", "2", "3", "4", "5")
 	}
+}
+
+func TestKnownIssueUnreadMessageFromAFastClockFollowsALaterOne(t *testing.T) {
+	group, alice, bob, carol := startGroup(t)
+	alice.openWithClockOffset(3 * time.Hour).sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	alice.relays.WaitUntilSettled()
+	alice.relays.Clock().Jump(time.Hour)
+	_, err := carol.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: "3"})
+	requireNoError(t, err)
+	syncInTurn(carol, bob)
+	messages, err := bob.ListMessages(chat.MessageQuery{Group: group.ID, SenderOrder: true})
+	if err != nil || len(messages) != 3 {
+		t.Fatalf("the history has %d messages, expected 3; error %v", len(messages), err)
+	}
+	knownissue.ExpectFailure(t, messages[2].Text == "3", "the last message is %q, expected \"3\"", messages[2].Text)
 }
