@@ -24,6 +24,8 @@ The holders and their lease still deliver the first copy. From its confirmation 
 | | Also after each long outage of a destination | Not built. It would spare one copy if that destination is the standby's own relay, and cost a query per held update whenever a large relay returns. |
 | A receipt whose relay is down | Query and look up at once | Replaced. Each restart of a large relay would cause a lookup per contact. |
 | | Wait 5 minutes under `run`, but not in `sync` | Chosen |
+| A receipt at a former address whose relay is down | Resend once the new relay says `absent`, as for chat | Replaced. A restart of 4 minutes during the contact's move stored two copies, because a repeat has another key packet and ID. |
+| | Wait for 10 minutes of outage, which `sync` counts from the contact's move | Chosen. A relay that returns later still forwards a second copy. |
 | A contact's former relay fails while a further change is held | Send the new address with that change | The earlier rule. The contact waited 32 minutes. |
 | | Upload it under the earlier version | Chosen. Each burst keeps its one set. |
 | No lease, and the first holder is a removed relay that cannot reach a contact | A current relay as a standby, 6 minutes later, only for flagged addresses | Chosen, since the query replaces the lease. Without any record relay, a standby that a further change cannot reach may send its older version too. |

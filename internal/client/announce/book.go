@@ -17,6 +17,8 @@ import (
 type Contact struct {
 	keyupdate.Contact
 	FormerAddresses []address.Address
+	// Version is that of the contact's relay list.
+	Version uint32
 	// IsUnblocked means that the user has lifted a block or, unless IsDeleted is set, that a deleted contact has returned.
 	IsUnblocked bool
 	IsDeleted   bool

@@ -41,7 +41,7 @@ type Evidence struct {
 	Closed     release.TagSet `json:"closed,omitempty"`
 	// LacksIDs is like account.Release.LacksIDs.
 	LacksIDs bool `json:"lacks_ids,omitempty"`
-	// DownSince has the first observation of each outage that may still be a restart.
+	// DownSince has the first observation of the outage of each receipt's relay.
 	DownSince map[string]time.Time `json:"down_since,omitempty"`
 	// Bounces is from the caller; see IndexBounces.
 	Bounces map[address.Address][]dsn.Recipient `json:"-"`

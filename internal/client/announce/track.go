@@ -223,21 +223,29 @@ func (t *tracker) findReceipt(contact *taggedContact, target Target) (ledger.Rec
 	return ledger.Receipt{Address: target.Address}, t.isDelivered(target) && (isStock || t.LacksIDs && !target.isRepeat())
 }
 
-// awaitRestart reports whether the relay of a listed receipt has been down for less than restartTimeout.
-// A forced pass does not wait, because the device may not run again soon.
+// awaitRestart reports whether the relay of the receipt is down, and may only be restarting. That of a former
+// address gets deathThreshold, because its drain would repeat a resend. The device may not run again soon after a
+// forced pass, which therefore counts from the contact's move: a relay that had run since would have forwarded the update.
 func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery) (end time.Time, isRestarting bool) {
-	if delivery.State != ledger.StateDelivered || t.input.IsForced || !contact.isListed(delivery.Receipt.Address) {
-		return time.Time{}, false
-	}
 	domain := delivery.Receipt.Address.Domain()
-	if t.input.Domains[domain].State != api.DomainDown {
+	if t.input.Domains[domain].State != api.DomainDown || len(delivery.Resend.To) > 0 {
 		return time.Time{}, false
 	}
 	since, found := t.DownSince[domain]
 	if !found {
 		since = t.input.Now
 	}
-	t.downSince[domain], end = since, since.Add(restartTimeout)
+	t.downSince[domain] = since
+	timeout := deathThreshold
+	switch isListed := contact.isListed(delivery.Receipt.Address); {
+	case isListed && (t.input.IsForced || delivery.State != ledger.StateDelivered):
+		return time.Time{}, false
+	case isListed:
+		timeout = restartTimeout
+	case t.input.IsForced:
+		since = clock.Earliest(since, time.Unix(int64(contact.Version), 0))
+	}
+	end = since.Add(timeout)
 	return end, !since.After(t.input.Now) && t.input.Now.Before(end)
 }
 

@@ -92,8 +92,8 @@ func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact
 				Contact: keyupdate.Contact{
 					Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, LastSeen: row.LastSeen, Blocked: row.Blocked,
 				},
-				FormerAddresses: row.FormerAddresses,
-				IsUnblocked:     !row.Blocked && (row.BlockRevision != 0 || !row.DeletedAt.IsZero()), IsDeleted: row.IsDeleted(),
+				FormerAddresses: row.FormerAddresses, Version: row.Version,
+				IsUnblocked: !row.Blocked && (row.BlockRevision != 0 || !row.DeletedAt.IsZero()), IsDeleted: row.IsDeleted(),
 			})
 			return nil
 		})
