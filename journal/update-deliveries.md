@@ -28,7 +28,7 @@ The holders and their lease still deliver the first copy. From its confirmation 
 | | Wait for 10 minutes of outage, which `sync` counts from the contact's move | Chosen. A relay that returns later still forwards a second copy. |
 | A contact's former relay fails while a further change is held | Send the new address with that change | The earlier rule. The contact waited 32 minutes. |
 | | Upload it under the earlier version | Chosen. Each burst keeps its one set. |
-| No lease, and the first holder is a removed relay that cannot reach a contact | A current relay as a standby, 6 minutes later, only for flagged addresses | Chosen, since the query replaces the lease. Without any record relay, a standby that a further change cannot reach may send its older version too. |
+| No lease, and the first holder is a removed relay that cannot reach a contact | A current relay as a standby, 4.5 minutes later (7 missed the deadline after a second hold), only for flagged addresses | Chosen, since the query replaces the lease. Without any record relay, a standby that a further change cannot reach may send its older version too. |
 | The first forward of an update was fetched, and another drain brings it again | Drop it if its ID was fetched | Built and reverted. Whoever knows the ID could suppress the update with junk. |
 | | A delivery record for every first forward | Not built; see [large relays](large-relays.md#repeated-copies-of-an-update). |
 | | One only if the drain has several targets | Chosen. Users who replace one of two or three addresses every 4 minutes got 5 repeats in 3,712 checks before, and 0 after. |

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/release"
 )
 
@@ -14,11 +17,32 @@ type EarlierRedirect struct {
 	// Account has the changes of that version.
 	Account *Account
 	Plan    Plan
+	// contacts has the former addresses that the plan replaces.
+	contacts []replacedContact
+}
+
+type replacedContact struct {
+	*taggedContact
+	former Target
+}
+
+// ListQuestions asks the new addresses for the updates to the former ones. A holder that has finished
+// the earlier version no longer lists it, so only a drain's copy shows that it has reached them.
+func (r EarlierRedirect) ListQuestions(key account.DeliveryKey) (questions []Question) {
+	for _, contact := range r.contacts {
+		notations := contact.readNotations()
+		id := key.DeriveUpdateID(contact.former.Tag, notations.Salt, r.Account.State.RequiredVersion())
+		for _, target := range contact.current {
+			questions = append(questions, Question{contact.Fingerprint, ledger.ListedAddress{Address: target.Address, IsFlagged: notations.IsFlagged(target.Address)}, id})
+		}
+	}
+	return questions
 }
 
 // PlanEarlierRedirects returns what is due while the required version is held. isAwaited means that an
 // earlier version still has such a former address, whose relay may yet take it.
-func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answers []Answer, timers Timers, now time.Time) (redirect EarlierRedirect, isAwaited bool) {
+// reached has the contacts at which EarlierRedirect.ListQuestions has found it.
+func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answers []Answer, reached map[cert.Fingerprint]bool, timers Timers, now time.Time) (redirect EarlierRedirect, isAwaited bool) {
 	timers = timers.withDefaults()
 	versions := a.ListRecentVersions(timers)
 	index := slices.IndexFunc(versions, func(earlier DueVersion) bool { return earlier.DueAt.Before(versions[0].DueAt) })
@@ -29,6 +53,7 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 		return EarlierRedirect{}, false
 	}
 	var delivered, missing release.TagSet
+	contacts := slices.DeleteFunc(slices.Clone(assessment.pending), func(contact pendingContact) bool { return reached[contact.Fingerprint] })
 	for _, answer := range answers {
 		if status := answer.findUpload(versions[index].Version); status != nil {
 			delivered = delivered.Union(status.Delivered)
@@ -39,7 +64,7 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 		if status == nil || a.State.IsHiddenFrom(answer.Mailbox.Address) {
 			continue
 		}
-		former, successors, awaitsReply := listFailedFormers(assessment.pending, status, delivered)
+		former, successors, awaitsReply := redirect.addFailedFormers(contacts, status, delivered)
 		if isAwaited = isAwaited || awaitsReply; len(former) == 0 {
 			continue
 		}
@@ -55,9 +80,9 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 	return redirect, isAwaited
 }
 
-// listFailedFormers selects the contacts of whom status holds only former addresses. It returns those addresses and
+// addFailedFormers selects the contacts of whom status holds only former addresses. It returns those addresses and
 // the current ones if the holder cannot send to them, and otherwise sets isAwaited.
-func listFailedFormers(contacts []pendingContact, status *api.UploadStatus, delivered release.TagSet) (former, successors release.TagSet, isAwaited bool) {
+func (r *EarlierRedirect) addFailedFormers(contacts []pendingContact, status *api.UploadStatus, delivered release.TagSet) (former, successors release.TagSet, isAwaited bool) {
 	isHeld := func(target Target) bool { return status.Held.Contains(target.Tag) }
 	mayArrive := func(target Target) bool {
 		outage, isDown := status.Down[target.Address.Domain()]
@@ -72,7 +97,9 @@ func listFailedFormers(contacts []pendingContact, status *api.UploadStatus, deli
 			isAwaited = true
 		default:
 			for _, target := range contact.former {
-				former = append(former, target.Tag)
+				if former = append(former, target.Tag); isHeld(target) {
+					r.contacts = append(r.contacts, replacedContact{contact.taggedContact, target})
+				}
 			}
 			for _, target := range contact.targets {
 				successors = append(successors, target.getDeliveryTag())

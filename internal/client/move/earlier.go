@@ -2,14 +2,39 @@ package move
 
 import (
 	"context"
+	"slices"
 
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/query"
+	"example.org/vostok/internal/format/cert"
 )
+
+// findReachedContacts returns those whose mailbox has an ID of questions. After a failure it returns none.
+func (p *pass) findReachedContacts(ctx context.Context, questions []announce.Question) map[cert.Fingerprint]bool {
+	result, err := query.Ask(ctx, p.Profile, buildQuery(nil, questions))
+	p.LogFailure(ctx, "query the updates of an earlier change", err)
+	reached := map[cert.Fingerprint]bool{}
+	for index, answers := range result.Answers {
+		if slices.ContainsFunc(answers, func(answer ledger.Answer) bool {
+			return answer.Status == api.DeliveryStored || answer.Status == api.DeliveryFetched
+		}) {
+			reached[questions[index].Contact] = true
+		}
+	}
+	return reached
+}
 
 // uploadEarlierRedirects reports whether a further pass may find more to upload soon. A relay's
 // failure is no error: the required version reaches those contacts too.
 func (p *pass) uploadEarlierRedirects(ctx context.Context) (needsCheck bool, err error) {
-	redirect, needsCheck := p.evidence.PlanEarlierRedirects(p.account, p.assessment, p.answers, p.GetTimers(), p.getTime())
+	redirect, needsCheck := p.evidence.PlanEarlierRedirects(p.account, p.assessment, p.answers, nil, p.GetTimers(), p.getTime())
+	if len(redirect.Plan.Steps) > 0 {
+		reached := p.findReachedContacts(ctx, redirect.ListQuestions(account.NewDeliveryKey(p.Identity)))
+		redirect, needsCheck = p.evidence.PlanEarlierRedirects(p.account, p.assessment, p.answers, reached, p.GetTimers(), p.getTime())
+	}
 	if len(redirect.Plan.Steps) == 0 {
 		return needsCheck, nil
 	}

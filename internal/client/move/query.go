@@ -64,13 +64,17 @@ func (p *pass) queryDeliveries(ctx context.Context, checksUploads, needsDomains 
 	return nil
 }
 
-// askQuestions also reads the states of the domains, and applies both.
-func (p *pass) askQuestions(ctx context.Context, questions []announce.Question) error {
-	request := query.Request{Domains: p.assessment.Domains}
+func buildQuery(domains []string, questions []announce.Question) query.Request {
+	request := query.Request{Domains: domains}
 	for _, question := range questions {
 		request.Questions = append(request.Questions, query.Question{ListedAddress: question.ListedAddress, ID: question.ID})
 	}
-	result, err := query.Ask(ctx, p.Profile, request)
+	return request
+}
+
+// askQuestions also reads the states of the domains, and applies both.
+func (p *pass) askQuestions(ctx context.Context, questions []announce.Question) error {
+	result, err := query.Ask(ctx, p.Profile, buildQuery(p.assessment.Domains, questions))
 	if err != nil {
 		return err
 	}

@@ -404,7 +404,7 @@ func (r *round) shouldYield(now time.Time) bool {
 // awaitsFirstHolder keeps a standby without a lease from racing the holder to a destination that has
 // just returned. It then asks what that holder has delivered.
 func (r *round) awaitsFirstHolder(now time.Time) bool {
-	return r.upload.isStandby && !r.upload.isLeased() && now.Sub(r.upload.waits.readySince) < r.timers.forcedRelease
+	return r.upload.isStandby && !r.upload.isLeased() && now.Sub(r.upload.waits.readySince) < unleasedStandbyRounds*r.timers.round
 }
 
 // awaitsConfirmation reports whether another holder may have stored the update of a ready

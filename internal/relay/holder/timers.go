@@ -34,6 +34,8 @@ const (
 	maxDeferralSteps = 3
 	// maxUnconfirmedRounds outlast another holder's backoff from a destination that was down.
 	maxUnconfirmedRounds = 10
+	// unleasedStandbyRounds outlast that backoff too. With StandbyDelay and two holds, they stay under 30 minutes.
+	unleasedStandbyRounds = 7
 	// maxRetryDelay bounds the backoff for refused recipients and for reports.
 	maxRetryDelay = 6 * time.Hour
 	// firstDayDelay bounds it on the first day, and while a device repeats the upload.
