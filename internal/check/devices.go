@@ -30,11 +30,12 @@ func (c *Checker) judgeSiblingCopy(target *device, result outcome, findStoredTim
 			continue
 		}
 		bounds := c.faults.appendBounds(sibling.appendBounds(target.appendBounds(nil)), owner.relays)
+		bounds = sibling.appendListBounds(target.appendListBounds(bounds))
 		for _, list := range owner.lists {
 			bounds = append(bounds, list.published)
 		}
 		due := computeDeadline(max(start, stored), reachTimeout, bounds, func(at time.Duration) cause {
-			if c.faults.jumps.contain(at) || !slices.ContainsFunc(owner.findPublishedList(at).relays, func(own relay) bool {
+			if c.faults.jumps.contain(at) || !slices.ContainsFunc(sibling.findOwnList(at).relays, func(own relay) bool {
 				return c.isConnected(sibling, own, at) && c.isConnected(target, own, at)
 			}) {
 				return causeDeviceOffline

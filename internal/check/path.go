@@ -155,11 +155,7 @@ func (d *delivery) computeArrivalDeadline(horizon time.Duration) deadline {
 	}
 	for _, current := range d.sources {
 		bounds = append(current.device.appendBounds(bounds), current.period.start)
-		for _, event := range current.device.accountEvents {
-			if event.Kind == history.OwnListSeen {
-				bounds = append(bounds, event.At)
-			}
-		}
+		bounds = current.device.appendListBounds(bounds)
 		if stored := current.device.contacts[d.recipient.index]; stored != nil {
 			for _, list := range stored.applied {
 				bounds = append(bounds, list.at)

@@ -455,6 +455,16 @@ func (u *user) hasFlagAfter(old *ownList, flag history.Flags) bool {
 	return slices.ContainsFunc(u.lists[slices.Index(u.lists, old)+1:], func(list *ownList) bool { return list.flags&flag != 0 })
 }
 
+// appendListBounds appends the times at which the device was seen with a list.
+func (d *device) appendListBounds(times []time.Duration) []time.Duration {
+	for _, event := range d.accountEvents {
+		if event.Kind == history.OwnListSeen {
+			times = append(times, event.At)
+		}
+	}
+	return times
+}
+
 // findOwnList returns the user's list as the device has it, or must have it, at the given time.
 func (d *device) findOwnList(at time.Duration) *ownList {
 	found := d.owner.findPublishedList(at)
