@@ -19,6 +19,8 @@ func TestDeathOfTheOwnRelayRepeatsNoStoredChat(t *testing.T) {
 				r.runSteps("destroy one", "move alice.1 three now", "40m")
 				r.checkSubmissionCount("alice.0", 4)
 				r.checkSubmissionCount("alice.1", 0)
+				r.runSteps("sync bob")
+				r.checkReceivedCount("bob", 4)
 			})
 		})
 	}

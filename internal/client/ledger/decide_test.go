@@ -365,3 +365,26 @@ func TestRecheckIntervalsDouble(t *testing.T) {
 		}
 	}
 }
+
+func TestRefusalIsRetriedAtDoublingIntervalsForAbout30Days(t *testing.T) {
+	s, refused := newScenario(t), newAnswer(api.DeliveryAbsent, api.CauseRefused)
+	var submissionTimes []time.Time
+	for s.decideAgain(); s.input.Now.Sub(now) < 60*day; s.decideAgain() {
+		if len(s.SendTo) > 0 {
+			submissionTimes = append(submissionTimes, s.input.Now)
+			s.submitDelivery()
+		} else if s.NeedsQuery {
+			s.applyAnswers(refused)
+		} else {
+			s.input.Now = s.ReviewAt
+		}
+	}
+	for index, submittedAt := range submissionTimes[1:] {
+		if interval, least := submittedAt.Sub(submissionTimes[index]), min(5*time.Minute<<min(index, 9), day); interval < least || interval > least+15*time.Minute {
+			t.Errorf("retry %d follows after %v, expected %v and up to one query interval", index, interval, least)
+		}
+	}
+	if total := slices.MaxFunc(submissionTimes, time.Time.Compare).Sub(now); s.State != StateRefused || total < 28*day || total > 32*day {
+		t.Errorf("the state is %q after retries for %v, expected refused after about 30 days", s.State, total)
+	}
+}
