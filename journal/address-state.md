@@ -31,6 +31,9 @@ Such a device had counted no timeout, so it sent its targets to whoever had the 
 | Ask for the proof before each request | The IMAP login comes first. An ordinary relay creates the account at that login, and then has the key for a valid proof. |
 | Treat the drain as timed out when the profile is opened or saved | Chosen. The mailbox leaves every list of routes before any connection, and the existing proof resumes it, so a wrong clock costs one request. |
 
+A sibling that has logged in before it learns of the move retires the address instead. With a clock a year ahead, it did so before the drain had started, and the
+relay refused all later mail (`TestSiblingWithAFastClockRetiresNoAddress`). It now first has the time confirmed by its relays.
+
 A stock relay can give no proof, so the device goes on fetching it, and sends it no more requests. For the same reason its last fetch waits for no answer on port 443.
 
 What remains: a later owner gets the old password at the last fetch, which opens nothing any more. A domain that changes hands during the 30 days is not noticed, and a stock relay's domain stays a fallback for submissions while it is fetched.

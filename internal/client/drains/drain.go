@@ -181,6 +181,9 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 	crashpoint.Reach("client.drain.before-request")
 	// A relay that is merely busy says when to return. An order would add to its load.
 	for busyCount := 0; ; busyCount++ {
+		if reply.Err = c.confirmAssumedEnd(ctx, a, obligation); reply.Err != nil {
+			break
+		}
 		reply.Status, reply.Err = c.sendRequest(ctx, obligation)
 		refusal, isRefusal := errors.AsType[*api.Error](reply.Err)
 		if !isRefusal || refusal.RetryAfter == 0 || busyCount == maxBusyCount || clock.System().Sleep(ctx, min(time.Duration(refusal.RetryAfter), profile.AccountRequestTimeout)) != nil {
@@ -207,6 +210,24 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 		}
 		return nil
 	})
+}
+
+// confirmAssumedEnd keeps a wrong clock from retiring an address, which no drain could undo.
+func (c *Service) confirmAssumedEnd(ctx context.Context, a *announce.Account, obligation Obligation) error {
+	end, isAssumed := obligation.Drain.FindAssumedEnd()
+	if !isAssumed || obligation.Goal.State != ledger.AddressRetired {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+	defer cancel()
+	offsets := make(map[string]time.Duration)
+	switch offset := c.Records.SelectClockOffset(ctx, a, offsets); {
+	case len(offsets) == 0:
+		return errors.New("no relay has confirmed this device's clock")
+	case c.Clock.Now().Add(offset).Before(end):
+		return ledger.ErrPrematureRetirement
+	}
+	return nil
 }
 
 func (c *Service) sendRequest(ctx context.Context, obligation Obligation) (api.DrainStatus, error) {

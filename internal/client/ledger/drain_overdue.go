@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -40,6 +41,15 @@ func (d *Drain) ApplyOverdue(removal Removal, isVostokRelay bool) {
 			Failure:   DrainFailure{Reason: "the drain should have ended while this device was offline"},
 		}
 	}
+}
+
+// ErrPrematureRetirement stands for the reply to a retirement that only a wrong clock has called for. The drain then resumes.
+var ErrPrematureRetirement = errors.New("the drain has not lasted 30 days")
+
+// FindAssumedEnd returns the end of a drain whose retirement rests on the device's clock alone. It
+// may not even have started, so other clocks must confirm that this time has passed.
+func (d Drain) FindAssumedEnd() (end time.Time, isAssumed bool) {
+	return time.Unix(int64(d.Version), 0).Add(drainDuration), d.Ended && d.IsDue && !d.HasAnswered() && !d.HasTimedOut()
 }
 
 // HasAnswered reports whether the relay has confirmed the drain, which only a Vostok relay does.

@@ -82,8 +82,8 @@ func (d Drain) computeRetirementTime(force bool, now time.Time) time.Time {
 // applyRetirementReply also takes it as final if the server at the domain does not know the account or the request.
 func (d *Drain) applyRetirementReply(reply DrainReply, now time.Time) {
 	err := reply.Err
-	if err == nil && d.HasTimedOut() {
-		*d = Drain{At: now, Receipt: reply.Status.Position} // The relay is back, so the drain starts again.
+	if err == nil && d.HasTimedOut() || errors.Is(err, ErrPrematureRetirement) {
+		*d = Drain{At: now, Receipt: reply.Status.Position} // The drain starts again.
 		return
 	}
 	if d.At = now; err == nil || errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeNotFound) || api.HasCode(err, api.CodeInvalidRequest) {
