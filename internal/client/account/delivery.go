@@ -57,6 +57,11 @@ func newSaltCipher(salt cert.Salt) cipher.Block {
 	return block
 }
 
+// CanConvertIDs is false if the IDs of the own address mailbox need a conversion, but only an earlier release has hidden the list.
+func (s *State) CanConvertIDs(mailbox address.Address) bool {
+	return s.GetSalt() != 0 || !s.PredatesSalt(mailbox)
+}
+
 // ConvertIDs converts ids, which the own address mailbox has received, to the current salt in place. It assumes
 // the salt with which mailbox was added. An ID of another salt becomes a random one, and its delivery is repeated.
 func (s *State) ConvertIDs(mailbox address.Address, ids []api.DeliveryID) {
@@ -103,11 +108,11 @@ func (s *State) GetSalt() (salt cert.Salt) {
 
 // PredatesSalt reports whether the own address mailbox may have received IDs of an earlier salt.
 // Those must reach no later address as they are, neither by an upload nor by a drain: whoever the list is hidden
-// from could query for them.
+// from could query for them. That includes a change of an earlier release, which has no salt.
 func (s *State) PredatesSalt(mailbox address.Address) bool {
 	addedIndex := s.FindAddition(mailbox)
 	for index, change := range slices.Backward(s.Changes) {
-		if change.Salt != 0 {
+		if change.Hides() {
 			return addedIndex < index || addedIndex > index && s.Changes[addedIndex].Sequence <= index
 		}
 	}

@@ -91,3 +91,21 @@ func TestIDsAreConvertedAcrossEachHidingChange(t *testing.T) {
 	state.Merge(sibling)
 	checkConversions()
 }
+
+func TestNoIDCrossesAHidingChangeOfAnEarlierRelease(t *testing.T) {
+	created := time.Unix(1_800_000_000, 0)
+	state, err := New([]api.Credentials{{Address: "a@one.test"}}, nil, created)
+	if err != nil {
+		t.Fatal(err)
+	}
+	state.Merge(&State{Changes: []Change{{
+		ID: "earlier", Sequence: 1, Time: NewTimestamp(created), RetiresLocator: true,
+		Added: []api.Credentials{{Address: "b@two.test"}}, Removed: []address.Address{"a@one.test"},
+	}}})
+	if !state.PredatesSalt("a@one.test") || state.CanConvertIDs("a@one.test") {
+		t.Error("the IDs of the former address may be forwarded or uploaded, expected neither")
+	}
+	if state.PredatesSalt("b@two.test") || !state.CanConvertIDs("b@two.test") {
+		t.Error("the IDs of the new address are withheld, expected them to follow a later move")
+	}
+}

@@ -103,7 +103,7 @@ func (s snapshot) planUpload(target store.Mailbox) map[address.Address]int {
 	}
 	revisions, listed, uploads := map[address.Address]int{}, s.account.ListAddresses(), s.getState(target.Address).Uploads
 	for source, stored := range s.state {
-		if source == target.Address || stored.Revision <= uploads[source] {
+		if source == target.Address || stored.Revision <= uploads[source] || !s.account.CanConvertIDs(source) {
 			continue
 		}
 		isFirstUpload := uploads[source] == 0 && s.account.FindAddition(source) < s.account.FindAddition(target.Address)

@@ -119,13 +119,17 @@ func (r *reviewer) prepareInquiry(keys []store.DeliveryKey, options QueryOptions
 func (r *reviewer) addQuestions(next *inquiry, message store.Message, delivery store.Delivery) {
 	next.asked[delivery.DeliveryKey] = askedDelivery{delivery.Query.At, make(ledger.Answers)}
 	for _, location := range delivery.ListLocations() {
-		next.Domains = append(next.Domains, location.Domain())
+		// A probe by the new relay would show a hidden one where the user has gone.
+		if delivery.Contact != store.Siblings || !r.account.State.IsHiddenFrom(location) {
+			next.Domains = append(next.Domains, location.Domain())
+		}
 	}
 	for _, listed := range r.contacts[delivery.Contact].addresses {
 		question := query.Question{ListedAddress: listed, ID: r.deriveID(message, delivery.Contact, listed.Address)}
 		// A draining relay may still have it in its queue or in its index of handovers. It learns no other address of the recipient.
+		// One that the list is hidden from is not asked: the ID may be new to it, and is also used with the user's new address.
 		for _, target := range delivery.Targets {
-			if target.Address == listed.Address && delivery.Receipt.Position.Epoch == 0 {
+			if target.Address == listed.Address && delivery.Receipt.Position.Epoch == 0 && !r.account.State.IsHiddenFrom(target.Via) {
 				question.ExtraRoutes = []profile.Address{target.Via}
 			}
 		}
