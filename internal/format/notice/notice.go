@@ -145,9 +145,19 @@ func Parse(domain string, raw []byte) (shutdown *api.ShutdownNotice, isNotice bo
 // FormatDamage returns the mail that the relay at domain serves instead of a message
 // whose body is damaged. sender is empty for mail from the relay itself.
 func FormatDamage(domain, messageID string, sender address.Address, receivedAt time.Time) []byte {
-	date := receivedAt.UTC().Format(time.RFC1123Z)
+	return formatReport(domain, messageID, receivedAt, fmt.Sprintf("The disk of %s has damaged a message from %s.\r\nIt arrived on %s. Ask the sender to send it again.",
+		domain, cmp.Or(sender, Sender(domain)), receivedAt.UTC().Format(time.RFC1123Z)))
+}
+
+// FormatUpgradeRequest returns the mail for an account whose client is too old. It has the header of
+// [FormatDamage], because that is the only mail of the relay whose text such a client displays.
+func FormatUpgradeRequest(domain, messageID string, now time.Time) []byte {
+	return formatReport(domain, messageID, now, "A vostok client of this account is older than its relay, and no longer notices lost mail.\r\n"+
+		"Upgrade vostok on all your devices. No message was damaged.")
+}
+
+func formatReport(domain, messageID string, date time.Time, text string) []byte {
 	return fmt.Appendf(nil, "From: \"%s\" <%s>\r\nTo: \"hidden-recipients\": ;\r\nSubject: A message was damaged\r\n"+
-		"Date: %s\r\nMessage-ID: <%s>\r\nMIME-Version: 1.0\r\nContent-Type: text/plain; charset=utf-8\r\n\r\n"+
-		"The disk of %[1]s has damaged a message from %[5]s.\r\nIt arrived on %[3]s. Ask the sender to send it again.\r\n",
-		domain, Sender(domain), date, messageID, cmp.Or(sender, Sender(domain)))
+		"Date: %s\r\nMessage-ID: <%s>\r\nMIME-Version: 1.0\r\nContent-Type: text/plain; charset=utf-8\r\n\r\n%s\r\n",
+		domain, Sender(domain), date.UTC().Format(time.RFC1123Z), messageID, text)
 }
