@@ -67,6 +67,9 @@ func TestQuarantinedMailCountsAsAbsentUntilItIsReleasedAndForwarded(t *testing.T
 			d.requestDrain(firstTarget)
 			d.requireForwards(nil)
 			requireAnswer(api.DeliveryAbsent)
+			if !message.IsSliced() { // The census has no count of unfetched updates.
+				d.requireForwardedAll(false)
+			}
 			d.releaseQuarantine()
 			d.requireForwards(nil, "text")
 			requireAnswer(api.DeliveryStored)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
@@ -57,6 +58,24 @@ func TestUnsealedOriginalReusesNoUIDOfItsMinimalRelay(t *testing.T) {
 	}
 	if n.Restart(0); n.GetLastCursor(n.owner) != after {
 		t.Errorf("a restart has changed the cursor %+v", after)
+	}
+}
+
+func TestMinimalRelayConfirmsFetchedAndUnfetchedMail(t *testing.T) {
+	n := startClosingNetwork(t, 40*day)
+	fetched := newTestDelivery(t, n.Network, n.sender, n.owner.Address).submit()
+	fetched.waitForAnswer("stored")
+	requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", api.DeviceCursor{}))
+	requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner)))
+	unfetched := newTestDelivery(t, n.Network, n.sender, n.owner.Address).submit()
+	unfetched.waitForAnswer("stored")
+	n.switchToMinimalRelay()
+	answers, err := n.Server(0).FindDeliveries(t.Context(), api.DeliveryQuery{Address: n.owner.Address, IDs: []api.DeliveryID{fetched.id, unfetched.id}})
+	requireNoError(t, err)
+	for index, answer := range answers[0] {
+		if answer.Status != api.DeliveryStored && answer.Status != api.DeliveryFetched {
+			t.Errorf("the answer for delivery %d is %+v, expected stored or fetched", index, answer)
+		}
 	}
 }
 
