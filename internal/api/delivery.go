@@ -35,7 +35,7 @@ type DeliveryRequest struct {
 type DeliveryQuery struct {
 	Address address.Address `json:"address"`
 	// IsFlagged is true if the address is known to be on a relay that answers queries. Acceptance
-	// by any other server is then no evidence.
+	// by a DomainForeign server is then no evidence.
 	IsFlagged bool         `json:"is_flagged,omitempty"`
 	IDs       []DeliveryID `json:"ids"`
 }
@@ -88,7 +88,9 @@ const (
 	DomainUnknown DomainState = ""
 	// DomainUp is a relay that answers queries.
 	DomainUp DomainState = "up"
-	// DomainForeign is a mail server that does not answer queries, such as a stock relay.
+	// DomainUnlinked is a Vostok relay that takes mail but no queries, because there is no link to it.
+	DomainUnlinked DomainState = "unlinked"
+	// DomainForeign is any other mail server, such as a stock relay.
 	DomainForeign DomainState = "foreign"
 	// DomainDown means that no mail server answers.
 	DomainDown DomainState = "down"
@@ -111,7 +113,8 @@ const (
 	DeliveryFetched DeliveryStatus = "fetched"
 	// DeliveryStored means that the mailbox durably has a readable copy, or that it was fetched this week.
 	DeliveryStored DeliveryStatus = "stored"
-	// DeliveryHandedOver means that a server which answers no queries has accepted it for an unflagged address.
+	// DeliveryHandedOver means that a server which answers no queries has accepted it. For a flagged
+	// address, that server must be DomainUnlinked.
 	DeliveryHandedOver DeliveryStatus = "handed_over"
 	// DeliveryWait means that a submission now would not help; DeliveryAnswer.Cause says why.
 	DeliveryWait DeliveryStatus = "wait"
@@ -130,7 +133,7 @@ const (
 	CauseQueued DeliveryCause = "queued"
 	// CauseDomainDown means that no mail server answers for the domain.
 	CauseDomainDown DeliveryCause = "domain_down"
-	// CauseForeignServer means that the server of a flagged address does not answer queries.
+	// CauseForeignServer means that the server of a flagged address is not a Vostok relay.
 	CauseForeignServer DeliveryCause = "foreign_server"
 	// CauseNoMailbox means that the mailbox is missing or retired.
 	CauseNoMailbox DeliveryCause = "no_mailbox"

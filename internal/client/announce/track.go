@@ -154,7 +154,7 @@ func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger
 	input := t.input
 	input.Answers, input.Addresses = answers, make([]ledger.ListedAddress, len(contact.current))
 	for index, target := range contact.current {
-		input.Addresses[index] = ledger.ListedAddress{Address: target.Address, IsFlagged: t.isReplaced(contact, target)}
+		input.Addresses[index] = ledger.ListedAddress{Address: target.Address, IsFlagged: t.lacksQueries(target) && contact.readNotations().IsFlagged(target.Address)}
 	}
 	if end, isRestarting := t.awaitRestart(contact, delivery); isRestarting {
 		return ledger.Decision{Delivery: delivery, ReviewAt: end}, true
@@ -173,9 +173,10 @@ func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger
 	return decision, found || isConfirmed || decision.Receipt.Address != "" || !decision.IsOpen()
 }
 
-// isReplaced reports whether a server without queries answers for a flagged address.
-func (t *tracker) isReplaced(contact *taggedContact, target Target) bool {
-	return t.input.Domains[target.Address.Domain()].State == api.DomainForeign && contact.readNotations().IsFlagged(target.Address)
+// lacksQueries reports whether a server that takes no queries answers for target. Only then does its flag matter.
+func (t *tracker) lacksQueries(target Target) bool {
+	state := t.input.Domains[target.Address.Domain()].State
+	return state == api.DomainForeign || state == api.DomainUnlinked
 }
 
 // applyConfirmations records the deliveries that delivery waits for, and reports whether there are any.
@@ -219,7 +220,7 @@ func (t *tracker) findReceipt(contact *taggedContact, target Target) (ledger.Rec
 			return ledger.Receipt{Address: target.Address, Position: position}, true
 		}
 	}
-	isStock := domain.State == api.DomainForeign && len(domain.Lineage) == 0 && !t.isReplaced(contact, target)
+	isStock := t.lacksQueries(target) && len(domain.Lineage) == 0 && !contact.readNotations().IsFlagged(target.Address)
 	return ledger.Receipt{Address: target.Address}, t.isDelivered(target) && (isStock || t.LacksIDs && !target.isRepeat())
 }
 

@@ -31,7 +31,8 @@ func (d *decider) applyAnswers() {
 		d.closeDelivery()
 	case evidence.IsHandover():
 		d.RecordReceipt(evidence, now)
-		d.IsAssumed = !d.hasStatus(api.DeliveryHandedOver)
+		listed, _ := d.findListed(evidence.Address)
+		d.IsAssumed, d.AwaitsLink = !d.hasStatus(api.DeliveryHandedOver), listed.IsFlagged && d.getReceiptDomainState() == api.DomainUnlinked
 		d.decideHandover()
 	case evidence.Address != "":
 		if d.RecordReceipt(evidence, now); d.isRecheckDue() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 )
 
@@ -108,7 +109,7 @@ func Decide(delivery Delivery, input Input) Decision {
 		d.decideCancellation()
 	case d.hasValidReceipt() && !d.isRecheckDue() && len(d.Resend.To) == 0:
 		d.waitForRecheck()
-	case d.Receipt.IsHandover() && d.isReachable(d.Receipt.Address):
+	case d.Receipt.IsHandover() && d.isReachable(d.Receipt.Address) && (!d.AwaitsLink || d.getReceiptDomainState() != api.DomainUp):
 		d.decideHandover()
 	case input.Key == KeyMissing:
 		d.State, d.Reason = StatePending, "the recipient's key has not arrived"
@@ -157,6 +158,10 @@ func (d *decider) hasReachableAddress() bool {
 
 func (d *decider) hasValidReceipt() bool {
 	return d.isListed(d.Receipt.Address) && d.input.Domains.IsReceiptValid(d.Receipt)
+}
+
+func (d *decider) getReceiptDomainState() api.DomainState {
+	return d.input.Domains[d.Receipt.Address.Domain()].State
 }
 
 func (d *decider) hasAnswers() bool {

@@ -57,6 +57,8 @@ type Delivery struct {
 	Receipt Receipt `json:"receipt,omitzero"`
 	// IsAssumed is true for a handover whose only evidence is that the user's stock relay has reported nothing.
 	IsAssumed bool `json:"is_assumed,omitempty"`
+	// AwaitsLink is true for a handover to a flagged address whose relay was unlinked. It is checked once that answers queries.
+	AwaitsLink bool `json:"awaits_link,omitempty"`
 	// CheckedAt is the time of the first receipt or of the last recheck.
 	CheckedAt    time.Time `json:"checked_at,omitzero"`
 	RecheckCount int       `json:"recheck_count,omitempty"`
@@ -184,7 +186,7 @@ func (d *Delivery) RecordReceipt(receipt Receipt, now time.Time) {
 	if d.CheckedAt.IsZero() || receipt.IsHandover() != d.Receipt.IsHandover() {
 		d.CheckedAt, d.RecheckCount = now, 0
 	}
-	d.IsNew, d.Resend, d.Receipt, d.AbsentSince, d.Targets = false, Resend{}, receipt, time.Time{}, slices.Clone(d.Targets)
+	d.IsNew, d.AwaitsLink, d.Resend, d.Receipt, d.AbsentSince, d.Targets = false, false, Resend{}, receipt, time.Time{}, slices.Clone(d.Targets)
 	for index := range d.Targets {
 		d.Targets[index].Problem, d.Targets[index].Refusal = ProblemNone, ""
 	}
@@ -226,7 +228,7 @@ func (d Delivery) CopyForSibling(now time.Time) Delivery {
 	if d.State == StateDelivered && !d.Receipt.IsHandover() {
 		return Delivery{}
 	}
-	copied := Delivery{State: d.State, Reason: d.Reason, IsUnsent: d.IsNew || d.IsUnsent, Targets: slices.Clone(d.Targets), TooLargeFor: d.TooLargeFor, Receipt: d.Receipt, IsAssumed: d.IsAssumed}
+	copied := Delivery{State: d.State, Reason: d.Reason, IsUnsent: d.IsNew || d.IsUnsent, Targets: slices.Clone(d.Targets), TooLargeFor: d.TooLargeFor, Receipt: d.Receipt, IsAssumed: d.IsAssumed, AwaitsLink: d.AwaitsLink}
 	for index := range copied.Targets {
 		copied.Targets[index].SubmittedAt = now
 	}

@@ -16,9 +16,10 @@ type Domain struct {
 type Domains map[string]Domain
 
 // IsReceiptValid reports whether the relay of receipt.Address runs, and still has the commit of receipt.
+// While it is unlinked, its last lineage decides.
 func (d Domains) IsReceiptValid(receipt Receipt) bool {
 	domain := d[receipt.Address.Domain()]
-	return domain.State == api.DomainUp && domain.Lineage.Contains(receipt.Position)
+	return (domain.State == api.DomainUp || domain.State == api.DomainUnlinked) && domain.Lineage.Contains(receipt.Position)
 }
 
 // IsFlagged reports whether only an answer of the relay of listed is evidence.

@@ -184,7 +184,7 @@ func askRoutes(ctx context.Context, c *profile.Profile, routes []*route, questio
 // mergeReports returns the domains whose state differs from known. A domain is up if any current
 // relay reaches it. If all are stock relays, no state is known.
 func mergeReports(routes []*route, known ledger.Domains) ledger.Domains {
-	ranks := []api.DomainState{api.DomainUnknown, api.DomainDown, api.DomainForeign, api.DomainUp}
+	ranks := []api.DomainState{api.DomainUnknown, api.DomainDown, api.DomainForeign, api.DomainUnlinked, api.DomainUp}
 	hasOnlyStock := !slices.ContainsFunc(routes, func(r *route) bool { return !r.mailbox.Draining && !r.isStock })
 	changed := make(ledger.Domains)
 	for name, previous := range known {

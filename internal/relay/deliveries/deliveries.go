@@ -218,7 +218,9 @@ func (t *domainTask) answerLocally() (open []question) {
 			each.setAnswer(api.DeliveryAnswer{Status: api.DeliveryWait, Cause: api.CauseDomainDown})
 		case state == api.DomainForeign && each.query.IsFlagged:
 			each.setAnswer(api.DeliveryAnswer{Status: api.DeliveryWait, Cause: api.CauseForeignServer})
-		case state == api.DomainForeign:
+		case state == api.DomainUnlinked && each.state.IsHandedOver:
+			*each.answer = api.DeliveryAnswer{Status: api.DeliveryHandedOver}
+		case state == api.DomainForeign, state == api.DomainUnlinked:
 			each.setAnswer(api.DeliveryAnswer{Status: api.DeliveryAbsent})
 		case t.report.Lineage.Contains(each.state.Position):
 			each.setAnswer(api.DeliveryAnswer{Status: api.DeliveryStored, Position: each.state.Position})

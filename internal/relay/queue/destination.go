@@ -33,6 +33,8 @@ type destination struct {
 	epoch api.Epoch
 	// lineage is nil unless the latest answer was from a relay that answers queries.
 	lineage api.Lineage
+	// isForeign is true if that answer was not from a Vostok relay.
+	isForeign bool
 	// observedAt is when that answer came or an attempt failed, or zero if the state may have changed since.
 	observedAt time.Time
 	// observed, unless nil, is closed at the next of these.

@@ -12,7 +12,7 @@ const stateLifetime = time.Minute
 
 // noteLineage applies an answer. The caller holds Queue.mutex.
 func (d *destination) noteLineage(reply Reply, now time.Time) {
-	if !reply.HasMark || reply.Lineage != nil {
+	if d.isForeign = reply.IsForeign; !reply.HasMark || reply.Lineage != nil {
 		d.lineage = reply.Lineage
 	}
 	// Answers from two epochs can overtake each other.
@@ -70,8 +70,10 @@ func (q *Queue) observeDomain(domain string) (_ api.DomainReport, observed <-cha
 	case !d.downAt.IsZero() && !d.observedAt.IsZero():
 		return api.DomainReport{State: api.DomainDown}, nil
 	case now.Sub(d.observedAt) >= stateLifetime:
-	case d.lineage == nil:
+	case d.isForeign:
 		return api.DomainReport{State: api.DomainForeign}, nil
+	case d.lineage == nil:
+		return api.DomainReport{State: api.DomainUnlinked}, nil
 	default:
 		return api.DomainReport{State: api.DomainUp, Lineage: d.lineage}, nil
 	}

@@ -164,6 +164,7 @@ func TestSMTPBetweenVostokRelaysCarriesTheID(t *testing.T) {
 	recipient := api.Credentials{Address: address.Address("recipient@" + relays.Domain(0)), Password: rand.Text()}
 	relays.FetchMail(recipient)
 	delivery := newTestDelivery(t, relays, relays.CreateAccount(1), recipient.Address).submit()
+	delivery.isFlagged = true
 	delivery.waitForAnswer("handed_over")
 	answers, err := relays.Server(0).FindDeliveries(t.Context(), api.DeliveryQuery{Address: recipient.Address, IDs: []api.DeliveryID{delivery.id}})
 	if err != nil || answers[0][0].Status != api.DeliveryStored {

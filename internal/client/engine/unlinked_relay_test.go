@@ -1,0 +1,137 @@
+package engine
+
+import (
+	"crypto/tls"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay/relaytest"
+)
+
+// switchingListener passes connections through to backend, and returns them only while terminatesTLS is set.
+type switchingListener struct {
+	net.Listener
+	backend       string
+	terminatesTLS *atomic.Bool
+}
+
+func (l switchingListener) Accept() (net.Conn, error) {
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil || l.terminatesTLS.Load() {
+			return accepted, err
+		}
+		go func() {
+			defer accepted.Close()
+			if dialed, err := net.Dial("tcp", l.backend); err == nil {
+				go func() {
+					defer dialed.Close()
+					_, _ = io.Copy(dialed, accepted)
+				}()
+				_, _ = io.Copy(accepted, dialed)
+			}
+		}()
+	}
+}
+
+// startChatBehindProxies puts a proxy in front of each HTTPS port. setLinks says whether it passes TLS through.
+func startChatBehindProxies(t *testing.T, hasLinks bool) (alice, bob *testDevice, setLinks func(bool)) {
+	t.Parallel()
+	var terminatesTLS atomic.Bool
+	terminatesTLS.Store(!hasLinks)
+	relays := relaytest.Start(t, 3, relaytest.Options{EditNetworkFile: func(file *network.File, authority *testnet.Authority) {
+		direct := *file
+		direct.Relays = slices.Clone(file.Relays)
+		backends, err := network.FromFile(direct)
+		requireNoError(t, err)
+		for index, relay := range file.Relays {
+			certificatePEM, keyPEM, err := authority.Issue(relay.Domain)
+			requireNoError(t, err)
+			certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+			requireNoError(t, err)
+			socket, err := net.Listen("tcp", "127.0.0.1:0")
+			requireNoError(t, err)
+			proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: relay.Domain})
+			proxy.Transport, proxy.ErrorLog = backends.NewHTTPTransport(), log.New(io.Discard, "", 0)
+			front := &http.Server{Handler: proxy, ErrorLog: proxy.ErrorLog, ReadHeaderTimeout: time.Minute}
+			backend := &net.TCPAddr{IP: net.ParseIP(relay.Host), Port: relay.HTTPSPort}
+			listener := tls.NewListener(switchingListener{socket, backend.String(), &terminatesTLS}, &tls.Config{Certificates: []tls.Certificate{certificate}})
+			go func() { _ = front.Serve(listener) }()
+			t.Cleanup(func() { _ = front.Close() })
+			file.Relays[index].HTTPSPort = socket.Addr().(*net.TCPAddr).Port
+		}
+	}})
+	alice, bob = createTestDevice(t, relays, 0), createTestDevice(t, relays, 1)
+	alice.importDevice(bob)
+	bob.importDevice(alice)
+	return alice, bob, func(hasLinks bool) {
+		terminatesTLS.Store(!hasLinks)
+		for index := range 3 {
+			relays.Restart(index)
+		}
+	}
+}
+
+func (d *testDevice) expectSubmissionCount(expected int) {
+	d.t.Helper()
+	if count := len(listEvents[chat.MessageSubmitted](d)); count != expected {
+		d.t.Errorf("the device has made %d submissions, expected %d", count, expected)
+	}
+}
+
+func TestChatAndUpdatesToAnUnlinkedRelayCountAsDelivered(t *testing.T) {
+	alice, bob, _ := startChatBehindProxies(t, false)
+	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	_, err := alice.Move(t.Context(), alice.relays.Domain(2), move.Options{Now: true})
+	requireNoError(t, err)
+	alice.relays.WaitUntil("no contact is pending", func() bool {
+		alice.syncUntilDelivery(chat.DeliveryDelivered)
+		status, err := alice.GetStatus(t.Context())
+		return err == nil && status.Contacts.Reached == 1 && len(status.Pending) == 0
+	})
+	alice.relays.Clock().Jump(time.Hour)
+	syncDevices(alice, alice, bob)
+	bob.expectInboxToContain("1")
+	alice.expectSubmissionCount(1)
+	if count := len(listEvents[profile.MessageDownloaded](bob)); count != 2 {
+		t.Errorf("the contact has got %d mails, expected the message and one update", count)
+	}
+}
+
+func TestLossOfTheLinkCausesNoResend(t *testing.T) {
+	alice, bob, setLinks := startChatBehindProxies(t, true)
+	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	setLinks(false)
+	alice.sendText(bob, "2", chat.MessageStateSubmitted)
+	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	alice.expectSubmissionCount(2)
+}
+
+func TestHandoverToAnUnlinkedRelayIsCheckedOnceThereIsALink(t *testing.T) {
+	alice, bob, setLinks := startChatBehindProxies(t, false)
+	rollBack := snapshotRelayDisk(t, alice.relays, 1)
+	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	rollBack()
+	setLinks(true)
+	alice.relays.WaitUntil("the lost message has arrived", func() bool {
+		alice.syncUntilDelivery(chat.DeliveryDelivered)
+		syncDevices(bob)
+		return len(bob.listInbox()) == 1
+	})
+}
