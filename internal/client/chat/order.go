@@ -108,12 +108,21 @@ func computeSortTime(tx *store.Tx, row store.Message) (time.Time, error) {
 	}
 	parents, err := tx.ListMessagesByID(row.GetChat(), row.Details.Previous)
 	for _, parent := range parents {
+		if !canPosition(parent, row) {
+			continue
+		}
 		if parent.Details.Stamp >= row.Details.Stamp {
 			parent.SortAt = parent.SortAt.Add(time.Millisecond)
 		}
 		candidates = append(candidates, parent.SortAt)
 	}
 	return slices.MaxFunc(candidates, time.Time.Compare), err
+}
+
+// canPosition reports whether parent bounds the position of row. The tombstone of a message that never arrived
+// has the time of its deletion, and would move a stamped row behind greater stamps.
+func canPosition(parent, row store.Message) bool {
+	return parent.Kind != store.KindTombstone || row.Details.Stamp == 0
 }
 
 // findAuthorBounds returns the positions between which row keeps the order of its author's dates. Either may be zero.
@@ -149,7 +158,7 @@ func moveSuccessors(tx *store.Tx, row store.Message) error {
 			ancestors, err = listAncestors(tx, row)
 		}
 		for _, next := range successors {
-			if _, isAncestor := ancestors[next.ID]; err != nil || isAncestor || isOnPath[next.ID] || moveCount >= maxMoveCount {
+			if _, isAncestor := ancestors[next.ID]; err != nil || isAncestor || isOnPath[next.ID] || !canPosition(parent, next) || moveCount >= maxMoveCount {
 				continue
 			}
 			var isMoved bool

@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 )
@@ -136,5 +137,31 @@ func TestMessageFollowsEverythingThatItsWriterHasRead(t *testing.T) {
 		if err != nil || len(messages) != 4 || !slices.IsSortedFunc(messages, func(first, second chat.Message) int { return cmp.Compare(first.Text, second.Text) }) {
 			t.Errorf("messages = %+v, expected 1 to 4; error %v", messages, err)
 		}
+	}
+}
+
+// The tombstone of "1" has the time of the deletion, which says nothing about the position of "2".
+func TestDeletionThatOvertakesAMessageDoesNotMoveItsAnswer(t *testing.T) {
+	bob, start := certtest.NewUser(t, "bob@relay2.test"), time.Now().Add(-3*time.Hour)
+	for _, isFromSibling := range []bool{false, true} {
+		d := newOfflineDevice(t, bob)
+		receiveAt := func(minute int, id, previous, deleted string) {
+			date := start.Add(time.Duration(minute) * time.Minute)
+			headers := map[string]string{"chat-group-id": "abcdefghijk", "vostok-stamp": fmt.Sprint(date.UnixMilli()), "chat-delete": deleted}
+			d.receiveDated(bob, date, pgpmime.Message{MessageID: id, Previous: previous, Headers: headers})
+		}
+		receiveAt(3, "3", "missing", "")
+		if !isFromSibling {
+			receiveAt(50, "deletion", "3", "1")
+		}
+		if receiveAt(2, "2", "1", ""); isFromSibling {
+			requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
+				return d.Chat.InsertMessage(tx, &store.Message{
+					Kind: store.KindTombstone, MessageID: "1", Contact: bob.Certificate.Fingerprint(), Group: "abcdefghijk",
+					State: store.MessageReceived, SentAt: start.Add(50 * time.Minute), StoredAt: time.Now(),
+				}, nil)
+			}))
+		}
+		d.expectHistory("2 3")
 	}
 }
