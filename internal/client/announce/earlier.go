@@ -52,11 +52,12 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 	if redirect.Account = (&Account{State: versions[index].State, Progress: a.Progress}); redirect.Account.ComputeKeyEpoch() != a.ComputeKeyEpoch() {
 		return EarlierRedirect{}, false
 	}
-	var delivered, missing release.TagSet
+	var missing release.TagSet
+	all := earlierHoldings{outages: map[string]time.Duration{}}
 	contacts := slices.DeleteFunc(slices.Clone(assessment.pending), func(contact pendingContact) bool { return reached[contact.Fingerprint] })
 	for _, answer := range answers {
 		if status := answer.findUpload(versions[index].Version); status != nil {
-			delivered = delivered.Union(status.Delivered)
+			all.add(status)
 		}
 	}
 	for _, answer := range answers {
@@ -64,7 +65,7 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 		if status == nil || a.State.IsHiddenFrom(answer.Mailbox.Address) {
 			continue
 		}
-		former, successors, awaitsReply := redirect.addFailedFormers(contacts, status, delivered)
+		former, successors, awaitsReply := redirect.addFailedFormers(contacts, status, all)
 		if isAwaited = isAwaited || awaitsReply; len(former) == 0 {
 			continue
 		}
@@ -80,19 +81,33 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 	return redirect, isAwaited
 }
 
+// earlierHoldings is the union of the holders of one version. They must all get the same redirects.
+type earlierHoldings struct {
+	delivered, inFlight release.TagSet
+	outages             map[string]time.Duration
+}
+
+func (h *earlierHoldings) add(status *api.UploadStatus) {
+	if h.delivered = h.delivered.Union(status.Delivered); status.LeaseCount > 0 {
+		h.inFlight = h.inFlight.Union(status.Held.Subtract(status.Unsent))
+	}
+	for domain, outage := range status.Down {
+		h.outages[domain] = max(h.outages[domain], time.Duration(outage))
+	}
+}
+
 // addFailedFormers selects the contacts of whom status holds only former addresses. It returns those addresses and
-// the current ones if the holder cannot send to them, and otherwise sets isAwaited.
-func (r *EarlierRedirect) addFailedFormers(contacts []pendingContact, status *api.UploadStatus, delivered release.TagSet) (former, successors release.TagSet, isAwaited bool) {
+// the current ones if a holder cannot send to them, and otherwise sets isAwaited.
+func (r *EarlierRedirect) addFailedFormers(contacts []pendingContact, status *api.UploadStatus, all earlierHoldings) (former, successors release.TagSet, isAwaited bool) {
 	isHeld := func(target Target) bool { return status.Held.Contains(target.Tag) }
 	mayArrive := func(target Target) bool {
-		outage, isDown := status.Down[target.Address.Domain()]
-		isInFlight := status.LeaseCount > 0 && !status.Unsent.Contains(target.Tag)
-		return isHeld(target) && (!isDown || isInFlight && time.Duration(outage) < deathThreshold)
+		outage, isDown := all.outages[target.Address.Domain()]
+		return isHeld(target) && (!isDown || all.inFlight.Contains(target.Tag) && outage < deathThreshold)
 	}
 	for _, contact := range contacts {
 		switch {
 		case !slices.ContainsFunc(contact.former, isHeld) || slices.ContainsFunc(contact.current, isHeld):
-		case contact.hasTarget(func(target Target) bool { return delivered.Contains(target.Tag) }):
+		case contact.hasTarget(func(target Target) bool { return all.delivered.Contains(target.Tag) }):
 		case slices.ContainsFunc(contact.former, mayArrive):
 			isAwaited = true
 		default:
