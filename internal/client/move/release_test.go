@@ -333,8 +333,9 @@ func TestUnfetchedUpdateFollowsTheContact(t *testing.T) {
 	}
 }
 
+// The reset ends the links that other relays have opened to their witness, on which it could send.
 func TestRelayThatCannotConnectOutIsNamed(t *testing.T) {
-	simtest.RunText(t, offlineMover+"0s destroy old\n0s no_outbound new\n1s move alice new", simtest.Options{Script: func(w *simtest.World) {
+	simtest.RunText(t, offlineMover+"0s destroy old\n0s no_outbound new\n0s reset new\n1s move alice new", simtest.Options{Script: func(w *simtest.World) {
 		time.Sleep(time.Hour)
 		if status := getStatus(t, w, "alice"); !strings.Contains(status.Problem, "new.test cannot reach") || status.Contacts.Reached != 0 || status.WaitingFor == "" {
 			t.Errorf("status is %+v, expected nobody reached and the relay named", status)
