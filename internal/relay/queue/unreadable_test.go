@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -149,31 +150,44 @@ func TestAbandonedForwardIsRefused(t *testing.T) {
 	})
 }
 
+// purgeDeliveredQuarantinedMail purges the domain of alice, who already has the quarantined message.
+func purgeDeliveredQuarantinedMail(t *testing.T, f *fixture) {
+	f.useRemote(two, func(r *remote) { r.isSilent = true })
+	message := buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice, carol)
+	message.DeliveryIDs = []api.DeliveryID{buildID("unreadable"), buildID("unreadable")}
+	_, err := f.tryAppend(message, Terms{Owner: sender, Origin: Origin{KindSubmission, []byte("unreadable")}})
+	f.requireNoError(err)
+	time.Sleep(time.Second)
+	f.requireCopies("unreadable", 1, alice)
+	f.disk = f.copyDisk() // A power loss, before the attempt for carol ends.
+	options, repair := f.reopenWithUnreadableSegments()
+	options.DropsUnreadable = true
+	_, err = New(t.Context(), options)
+	f.requireNoError(err)
+	f.startQueue()
+	if count := f.countRows(tableQuarantine); count != 1 {
+		t.Fatalf("the quarantine has %d rows, expected 1", count)
+	}
+	f.requireState("unreadable", carol, DeliveryState{})
+	_, err = f.queue.Purge(t.Context(), one)
+	f.requireNoError(err)
+	repair()
+	time.Sleep(time.Hour)
+}
+
 // The queue cannot tell that, so it must leave the answer to the destination.
 func TestPurgedQuarantinedMailThatWasDeliveredIsNotReportedAsQueued(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		f.useRemote(two, func(r *remote) { r.isSilent = true })
-		message := buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice, carol)
-		message.DeliveryIDs = []api.DeliveryID{buildID("unreadable"), buildID("unreadable")}
-		_, err := f.tryAppend(message, Terms{Owner: sender, Origin: Origin{KindSubmission, []byte("unreadable")}})
-		f.requireNoError(err)
-		time.Sleep(time.Second)
-		f.requireCopies("unreadable", 1, alice)
-		f.disk = f.copyDisk() // A power loss, before the attempt for carol ends.
-		options, repair := f.reopenWithUnreadableSegments()
-		options.DropsUnreadable = true
-		_, err = New(t.Context(), options)
-		f.requireNoError(err)
-		f.startQueue()
-		if count := f.countRows(tableQuarantine); count != 1 {
-			t.Fatalf("the quarantine has %d rows, expected 1", count)
-		}
-		f.requireState("unreadable", carol, DeliveryState{})
-		_, err = f.queue.Purge(t.Context(), one)
-		f.requireNoError(err)
-		repair()
-		time.Sleep(time.Hour)
+		purgeDeliveredQuarantinedMail(t, f)
 		f.requireState("unreadable", alice, DeliveryState{Failure: envelope.NewResult(554, reasonPurged)})
 		f.requireState("unreadable", carol, DeliveryState{IsQueued: true})
+	})
+}
+
+func TestKnownIssuePurgeRefusesQuarantinedMailThatWasDelivered(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		purgeDeliveredQuarantinedMail(t, f)
+		outcomes := f.formatOutcomes("unreadable", alice)
+		knownissue.ExpectFailure(t, !strings.Contains(outcomes, "refused"), "the outcomes of a delivered message are %s, expected no refusal", outcomes)
 	})
 }
