@@ -29,12 +29,17 @@ func NewUpload(version uint32, hold time.Duration, group api.Group) api.Upload {
 			group.Recipients[index].ID = api.DeliveryID(generateBytes(api.DeliveryIDSize))
 		}
 	}
-	upload := api.Upload{Hold: api.Duration(hold), EncryptionKey: generateBytes(32), Groups: []api.Group{group}}
+	upload := api.Upload{Version: version, Hold: api.Duration(hold), EncryptionKey: generateBytes(32), Groups: []api.Group{group}}
 	return ReviseUpload(upload, release.Release{Reference: release.Reference{Version: version}})
 }
 
 // ReviseUpload returns a result of [NewUpload] with content as its release record, and with the version of content.
+// As on a device, another version keeps the tags and has other IDs. Otherwise a destination would report
+// the earlier version's copy as this one's.
 func ReviseUpload(upload api.Upload, content release.Release) api.Upload {
+	if content.Version != upload.Version {
+		upload.Groups = deriveVersionIDs(upload.Groups, content.Version)
+	}
 	signer := record.NewSigner(sha256.Sum256(upload.EncryptionKey))
 	progressSeed := sha256.Sum256(binary.BigEndian.AppendUint32(slices.Clone(upload.EncryptionKey), content.Version))
 	content.ProgressKey = record.NewSigner(progressSeed).Key()
@@ -44,6 +49,20 @@ func ReviseUpload(upload api.Upload, content release.Release) api.Upload {
 	}
 	upload.Version, upload.ReleaseKey, upload.Release, upload.ProgressSeed = content.Version, signer.Key(), sealed, progressSeed[:]
 	return upload
+}
+
+// deriveVersionIDs returns a copy of groups in which each ID is a hash of the previous ID and version.
+func deriveVersionIDs(groups []api.Group, version uint32) []api.Group {
+	groups = slices.Clone(groups)
+	for groupIndex := range groups {
+		recipients := slices.Clone(groups[groupIndex].Recipients)
+		for index, recipient := range recipients {
+			digest := sha256.Sum256(binary.BigEndian.AppendUint32(recipient.ID[:], version))
+			recipients[index].ID = api.DeliveryID(digest[:])
+		}
+		groups[groupIndex].Recipients = recipients
+	}
+	return groups
 }
 
 func generateBytes(length int) []byte {
