@@ -58,6 +58,10 @@ func (d *testDevice) syncWhileReplaced() {
 		relays.Clock().Jump(15 * time.Minute)
 		relays.WaitUntil("the other mail server has answered", func() bool {
 			report, err := relays.API().QueryDeliveries(t.Context(), observer, api.DeliveryRequest{Domains: map[string]api.Epoch{domain: 0}})
+			if report.Domains[domain].State == api.DomainDown {
+				// A probe that fails across a jump of the clock is followed by the longest backoff.
+				relays.Clock().Jump(time.Second)
+			}
 			return err == nil && report.Domains[domain].State == api.DomainForeign
 		})
 		syncDevices(d)
