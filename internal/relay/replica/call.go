@@ -93,8 +93,8 @@ func (n *Node) serveCall(connection net.Conn) error {
 		answer = callMessage{Error: cmp.Or(err.Error(), "failed")}
 	}
 	err = stream.sendJSON(answer)
-	// A retired node stops only after it has answered.
-	if reason := n.GetMembership().Retirement; reason != "" {
+	// A retired node stops only after it has answered that call. Without the answer, the leader would not take over.
+	if reason := n.GetMembership().Retirement; reason != "" && request.Name == callRetire {
 		n.cancel(errors.New(reason))
 	}
 	return err
