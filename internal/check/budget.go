@@ -205,7 +205,7 @@ func (s surplus) findRepeatCause() string {
 	return s.findLeaseCause()
 }
 
-// hasFormerRelayReturned reports whether the relay of a removed address was unreachable for deathThreshold, and returned in the period.
+// hasFormerRelayReturned reports whether the relay of a removed address was unreachable for deathThreshold, and returned between the copies.
 func (s surplus) hasFormerRelayReturned() bool {
 	for index, list := range s.recipient.lists {
 		for position, target := range list.relays {
@@ -214,7 +214,7 @@ func (s surplus) hasFormerRelayReturned() bool {
 			})
 			if isLeft && slices.ContainsFunc(s.holders, func(holder relay) bool {
 				return slices.ContainsFunc(s.faults.listLinkOutages(holder, target).merge(), func(outage interval) bool {
-					return s.period.start < outage.end && outage.end <= s.period.end && outage.end-outage.start >= deathThreshold
+					return s.firstArrival.start-arrivalPrecision <= outage.end && outage.end <= s.period.end && outage.end-outage.start >= deathThreshold
 				})
 			}) {
 				return true

@@ -313,11 +313,12 @@ func TestOnlyALongOutageOfAFormerRelayExemptsARepeat(t *testing.T) {
 		outage   history.Event
 		isExempt bool
 	}{
-		"former relay for 10 minutes":  {failRelay("b.test", 14*time.Minute, 24*time.Minute, history.Outage), true},
-		"former relay for 9 minutes":   {failRelay("b.test", 14*time.Minute, 23*time.Minute, history.Outage), false},
-		"current relay for 10 minutes": {failRelay("e.test", 14*time.Minute, 24*time.Minute, history.Outage), false},
+		"former relay for 10 minutes":     {failRelay("b.test", 25*time.Minute, 35*time.Minute, history.Outage), true},
+		"former relay for 9 minutes":      {failRelay("b.test", 25*time.Minute, 34*time.Minute, history.Outage), false},
+		"former relay before both copies": {failRelay("b.test", 0, 11*time.Minute, history.Outage), false},
+		"current relay for 10 minutes":    {failRelay("e.test", 25*time.Minute, 35*time.Minute, history.Outage), false},
 	} {
-		summary := judgeEvents(slices.Concat(common, events{test.outage}))
+		summary := judgeEvents(slices.Concat(common, events{test.outage, {Kind: history.AccountAudited, At: time.Hour}}))
 		if isExempt := summary.Exemptions["repeat_"+causeFormerRelayReturned] == 1; isExempt != test.isExempt || (summary.Promises.NoRepeats.Violations == 0) != isExempt {
 			t.Errorf("%s: the exemptions are %v, with %d violations, expected an exemption: %t", name, summary.Exemptions, summary.Promises.NoRepeats.Violations, test.isExempt)
 		}
