@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
@@ -103,14 +105,16 @@ func TestFastSiblingResendsUntilTheRelaysDeadline(t *testing.T) {
 		for delay, expected := range map[time.Duration]bool{0: true, 65 * time.Minute: false} {
 			t.Run(fmt.Sprintf("stock=%t delay=%v", isStock, delay), func(t *testing.T) {
 				t.Parallel()
-				var relays *relaytest.Network
+				var relayClock atomic.Pointer[clock.Clock]
+				relayClock.Store(clock.System()) // The other relays send requests while they start.
 				var options relaytest.Options
 				if isStock {
 					options.StockIndexes, options.EditNetworkFile = []int{0}, func(file *network.File, authority *testnet.Authority) {
-						startStockWebServer(t, file, authority, func() time.Time { return relays.Clock().Now() })
+						startStockWebServer(t, file, authority, func() time.Time { return relayClock.Load().Now() })
 					}
 				}
-				relays = relaytest.Start(t, 3, options)
+				relays := relaytest.Start(t, 3, options)
+				relayClock.Store(relays.Clock())
 				alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 1)
 				alice.importDevice(bob)
 				laptop := alice.linkSibling()

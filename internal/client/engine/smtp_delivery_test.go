@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/server"
@@ -56,6 +57,13 @@ func TestSiblingRepeatsChatThatWentOverSMTPOnlyAfterARollback(t *testing.T) {
 				relays.Restart(0)
 			}
 			isBlocked.Store(false)
+			// Until the relays have a link, the handover counts as a delivery.
+			observer, domain := relays.CreateAccount(1), relays.Domain(0)
+			relays.WaitUntil("the relays have a link", func() bool {
+				relays.Clock().Jump(10 * time.Second)
+				report, err := relays.API().QueryDeliveries(t.Context(), observer, api.DeliveryRequest{Domains: map[string]api.Epoch{domain: 0}})
+				return err == nil && report.Domains[domain].State == api.DomainUp
+			})
 			sibling.syncUntilDelivery(chat.DeliveryDelivered)
 			bob.syncAndExpectInbox("1")
 			if count := len(listEvents[chat.MessageSubmitted](sibling)); count != expectedResendCount {
