@@ -34,6 +34,8 @@ The holders and their lease still deliver the first copy. From its confirmation 
 | | One only if the drain has several targets | Chosen. Users who replace one of two or three addresses every 4 minutes got 5 repeats in 3,712 checks before, and 0 after. |
 | A stock relay bounces an update that it has accepted | Name the owner in the envelope | Not built. The recipient's relay would learn who moved. |
 | | Start the Message-ID with a digest of the payload | Chosen. It costs the holder's relay one row per payload, and only for stock relays. |
+| An update of an earlier release has no ID | Count it as handed over | Replaced. After an upgrade, a restore of the contact's relay lost it while `status` said reached; `8252bf8` sent it again. |
+| | Also keep one position per relay: the holder's receipt, or else the first epoch that the device sees | Chosen. An upgrade still causes no query. A loss before that epoch stays unnoticed, and a restore of an older backup that has the update repeats it. |
 
 ## Cost
 

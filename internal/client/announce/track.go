@@ -2,6 +2,7 @@ package announce
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type tracker struct {
 	// closed includes what the siblings have closed, and downSince becomes Evidence.DownSince.
 	closed    release.TagSet
 	downSince map[string]time.Time
+	// nextHandoverPositions replaces the lost ones of Evidence.HandoverPositions once all contacts are decided.
+	nextHandoverPositions map[string]api.Position
 }
 
 // Track sets the counters of book, and applies the decision table to each contact who has got the
@@ -48,7 +51,7 @@ func (e *Evidence) Track(a *Account, book *Book, input ledger.Input, answers map
 	e.LacksIDs = e.LacksIDs || shared.LacksIDs || !a.State.GetLastListChange().HasDeliveryIDs
 	book.setCounters(e)
 	isTracked := !e.HasOnlyStockRelays(a)
-	t := tracker{e, a, input, e.Closed.Union(shared.Closed), map[string]time.Time{}}
+	t := tracker{e, a, input, e.Closed.Union(shared.Closed), map[string]time.Time{}, map[string]api.Position{}}
 	t.input.IsUpdate = true
 	deliveries := make(Deliveries, len(e.Deliveries))
 	var closed, absent []release.Tag
@@ -78,6 +81,7 @@ func (e *Evidence) Track(a *Account, book *Book, input ledger.Input, answers map
 		return
 	}
 	e.Deliveries, e.DownSince, e.Closed = deliveries, t.downSince, e.Closed.Union(release.NewTagSet(closed))
+	maps.Copy(e.HandoverPositions, t.nextHandoverPositions)
 	if len(absent) > 0 {
 		e.Absent = e.Absent.Union(release.NewTagSet(absent))
 		book.setCounters(e)
@@ -151,6 +155,7 @@ func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger
 			delivery.RecordReport(bounce, t.input.Now)
 		}
 	}
+	t.checkHandover(&delivery)
 	input := t.input
 	input.Answers, input.Addresses = answers, make([]ledger.ListedAddress, len(contact.current))
 	for index, target := range contact.current {

@@ -1,0 +1,39 @@
+package announce
+
+import (
+	"testing"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/ledger"
+)
+
+func TestUpdateWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
+	for name, test := range map[string]struct {
+		// holderSequence is 0 if the holder had delivered before its upgrade, and so has no receipt.
+		holderSequence uint64
+		lineage        api.Lineage
+		pendingCount   int
+	}{
+		"restart":                       {0, api.Lineage{{Epoch: 2}, {Epoch: 1, Sequence: 5}}, 0},
+		"restore of an earlier epoch":   {0, api.Lineage{{Epoch: 2}}, 1},
+		"rollback to the receipt":       {100, api.Lineage{{Epoch: 2}, {Epoch: 1, Sequence: 100}}, 0},
+		"rollback to before the commit": {100, api.Lineage{{Epoch: 2}, {Epoch: 1, Sequence: 99}}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newTrackedMove(t, 2)
+			m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
+			if test.holderSequence > 0 {
+				status := api.UploadStatus{Version: m.evidence.Version, Receipts: map[string]api.Position{"relay0.test": {Epoch: 1, Sequence: test.holderSequence}}}
+				m.evidence.ApplyAnswer(Answer{Mailbox: m.account.ListMailboxes()[0], Uploads: []api.UploadStatus{status}}, m.input.Now)
+			}
+			m.runPass(t, nil)
+
+			m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: test.lineage}
+			_, questions, _ := m.runPass(t, nil)
+			assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
+			if pending := assessment.ListPendingTags(); len(questions) != test.pendingCount || len(pending) != test.pendingCount {
+				t.Errorf("%d questions and %d pending tags, expected %d of each", len(questions), len(pending), test.pendingCount)
+			}
+		})
+	}
+}
