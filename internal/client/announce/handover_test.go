@@ -5,6 +5,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/knownissue"
 )
 
 func TestUpdateWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
@@ -36,4 +37,14 @@ func TestUpdateWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The first lineage that an upgraded device reads begins after the loss.
+func TestKnownIssueRestoreBeforeTheUpgradeLosesAnUpdate(t *testing.T) {
+	m := newTrackedMove(t, 2)
+	m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
+	m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 2}}}
+	_, questions, _ := m.runPass(t, nil)
+	assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
+	knownissue.ExpectFailure(t, len(assessment.ListPendingTags()) > 0, "the contact counts as reached")
 }
