@@ -58,8 +58,16 @@ func startUpgradeTest(t *testing.T, earlier release) *upgradeTest {
 		}
 		requireNoError(t, err)
 	})
-	u.runCommand("sim", "up", "--dir", u.directory, "--relays", "3")
-	return u
+	for {
+		_, err := runProgram(t, u.program, nil, "sim", "up", "--dir", u.directory, "--relays", "3")
+		if err == nil || !strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {
+			requireNoError(t, err)
+			return u
+		}
+		// Another network has taken a port between its selection and the start of its relay.
+		_, err = localnet.Down(t.Context(), u.directory)
+		requireNoError(t, errors.Join(err, os.RemoveAll(u.directory)))
+	}
 }
 
 func (u *upgradeTest) runCommand(arguments ...string) []byte {

@@ -76,8 +76,9 @@ func TestLaterOwnerOfAFormerDomainGetsNoList(t *testing.T) {
 		})
 	}
 	waitForDrain("the drain has timed out", true)
+	relays.Clock().Jump(40 * 24 * time.Hour)
 	relays.WaitUntil("the mailed order has expired", func() bool {
-		relays.Clock().Jump(6 * 24 * time.Hour)
+		relays.Clock().Jump(time.Hour)
 		return relays.GetStatus(2).QueuedDeliveries == 0
 	})
 	restartWithEmptyStore(t, relays, 1)
@@ -140,8 +141,9 @@ func TestFirstSyncAfterTheWholeDrainStartsItOnARelayThatHasReturned(t *testing.T
 	relays, alice, bob := startChat(t, 3)
 	relays.Stop(1)
 	bob.moveTo(2)
+	relays.Clock().Jump(40 * 24 * time.Hour)
 	relays.WaitUntil("the mailed order has expired", func() bool {
-		relays.Clock().Jump(40 * 24 * time.Hour)
+		relays.Clock().Jump(time.Hour) // Longer steps could add up to the lifetime of an idle account.
 		return relays.GetStatus(2).QueuedDeliveries == 0
 	})
 	relays.Restart(1)
