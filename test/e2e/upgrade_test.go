@@ -5,9 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -62,11 +64,28 @@ func startUpgradeTest(t *testing.T, earlier release) *upgradeTest {
 		_, err := runProgram(t, u.program, nil, "sim", "up", "--dir", u.directory, "--relays", "3")
 		if err == nil || !strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {
 			requireNoError(t, err)
+			u.lockPorts()
 			return u
 		}
 		// Another network has taken a port between its selection and the start of its relay.
 		_, err = localnet.Down(t.Context(), u.directory)
 		requireNoError(t, errors.Join(err, os.RemoveAll(u.directory)))
+	}
+}
+
+// lockPorts keeps other networks off the ports of the relays while those are stopped. The port
+// below a relay's SMTP port is the lock of its block.
+func (u *upgradeTest) lockPorts() {
+	file, err := network.ReadFile(u.networkFile)
+	requireNoError(u.t, err)
+	for _, node := range file.Relays {
+		waitUntil(u.t, func() error {
+			lock, err := net.Listen("tcp", net.JoinHostPort(node.Host, strconv.Itoa(node.SMTPPort-1)))
+			if err == nil {
+				u.t.Cleanup(func() { lock.Close() })
+			}
+			return err
+		})
 	}
 }
 
