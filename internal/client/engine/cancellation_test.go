@@ -25,6 +25,7 @@ func (d *testDevice) expectStates(expected ...chat.MessageState) {
 }
 
 func TestRestoreSendsNoCancelledMessage(t *testing.T) {
+	t.Parallel()
 	for name, cancel := range map[string]func(*testDevice, chat.Message) error{
 		"contact deleted": func(d *testDevice, message chat.Message) error { return d.DeleteContact(message.Contact) },
 		"contact blocked": func(d *testDevice, message chat.Message) error { return d.Block(message.Contact) },

@@ -280,6 +280,7 @@ func TestMailToDrainingAddressIsStoredOnce(t *testing.T) {
 }
 
 func TestMailboxThatLostItsHistoryIsReadFromTheStart(t *testing.T) {
+	t.Parallel()
 	for name, corrupt := range map[string]func(*store.Cursor){
 		"other UIDVALIDITY":           func(cursor *store.Cursor) { cursor.UIDValidity++ },
 		"old disk, UID not yet given": func(cursor *store.Cursor) { cursor.UID++ },

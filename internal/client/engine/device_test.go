@@ -185,6 +185,7 @@ func TestRemovedDeviceStopsAndHoldsNoMail(t *testing.T) {
 }
 
 func TestDeviceThatSleepsPastTheDrainGetsAllMail(t *testing.T) {
+	t.Parallel()
 	for name, isSecondRelayLost := range map[string]bool{"forwarded": false, "new relay is lost too": true} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 4)

@@ -124,6 +124,7 @@ func TestRunUploadsTheIndexAfterAnotherProcessHasMoved(t *testing.T) {
 }
 
 func TestNoEarlierIDFollowsAChangeThatHidesTheList(t *testing.T) {
+	t.Parallel()
 	for name, options := range map[string]move.Options{"no forward": {NoForward: true}, "retired locator": {RetireLocator: true}} {
 		t.Run(name, func(t *testing.T) {
 			relays, _, bob := startChat(t, 4)

@@ -17,6 +17,7 @@ import (
 
 // The backup is older than the move, so the restored relay has an active address that nobody fetches.
 func TestDeviceRetiresItsFormerAddressAgainAfterARestore(t *testing.T) {
+	t.Parallel()
 	const week = 7 * 24 * time.Hour
 	for name, isForgotten := range map[string]bool{"watched": false, "forgotten": true} {
 		t.Run(name, func(t *testing.T) {
@@ -98,6 +99,7 @@ func restartWithEmptyStore(t *testing.T, relays *relaytest.Network, relayIndex i
 }
 
 func TestDeviceThatMissedTheWholeDrainGivesALaterOwnerNoList(t *testing.T) {
+	t.Parallel()
 	for _, returning := range []string{"mover", "informed sibling", "uninformed sibling"} {
 		for firstCall, call := range map[string]func(*testDevice){
 			"sync": func(d *testDevice) { _ = d.Sync(d.t.Context()) }, // An uninformed sibling may fail at its former address.

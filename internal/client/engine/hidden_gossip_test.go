@@ -29,6 +29,7 @@ func (d *testDevice) composeDelayedMail(groupID string, recipient *testDevice, e
 }
 
 func TestGossipRevealsNoHiddenAddress(t *testing.T) {
+	t.Parallel()
 	for _, trigger := range []string{"restored device writes", "earlier message arrives", "mover adds a member", "blocked contact creates a group"} {
 		t.Run(trigger, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 3)
@@ -73,6 +74,7 @@ func TestGossipRevealsNoHiddenAddress(t *testing.T) {
 }
 
 func TestNewMemberOfALaterGroupLearnsAHiddenAddress(t *testing.T) {
+	t.Parallel()
 	for creatorIndex, name := range []string{"mover", "other contact"} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 3)
@@ -131,6 +133,7 @@ func (d *testDevice) expectIntroduction(groupID string, mover *testDevice) {
 }
 
 func TestMoverIntroducesThemselvesInALaterGroup(t *testing.T) {
+	t.Parallel()
 	for _, trigger := range []string{"creator lists the retired address", "mover adds an address", "mover moves again"} {
 		t.Run(trigger, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 4)
@@ -166,6 +169,7 @@ func TestMoverIntroducesThemselvesInALaterGroup(t *testing.T) {
 }
 
 func TestMoverIntroducesThemselvesToANewMember(t *testing.T) {
+	t.Parallel()
 	for _, trigger := range []string{"existing group", "new group", "newer list precedes the message"} {
 		t.Run(trigger, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 4)
@@ -235,6 +239,7 @@ func (d *testDevice) syncUntilStored(text string) {
 }
 
 func TestRemovalNoticeNamesNoHiddenAddress(t *testing.T) {
+	t.Parallel()
 	for name, hasUpdate := range map[string]bool{"update precedes the addition": true, "addition announces the retirement": false} {
 		t.Run(name, func(t *testing.T) {
 			group, alice, bob, mallory := startGroup(t)
@@ -262,6 +267,7 @@ func TestRemovalNoticeNamesNoHiddenAddress(t *testing.T) {
 }
 
 func TestMessageThatOmitsABlockedMemberCausesNoLeak(t *testing.T) {
+	t.Parallel()
 	for name, isAddedAgain := range map[string]bool{"new member": false, "member added again": true} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 3)
@@ -310,6 +316,7 @@ func TestRemovalNoticeReplacesAStoredHiddenAddress(t *testing.T) {
 }
 
 func TestMoverIntroducesThemselvesToNobodyWhoMayBeExcluded(t *testing.T) {
+	t.Parallel()
 	for _, trigger := range []string{"blocked member", "deleted contact", "stranger's group"} {
 		t.Run(trigger, func(t *testing.T) {
 			group, alice, bob, mallory := startGroup(t)

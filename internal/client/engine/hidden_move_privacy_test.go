@@ -204,6 +204,7 @@ func (d *testDevice) expectInboxToContain(texts ...string) {
 }
 
 func TestHiddenRelayCannotRecognizeTheNewAddress(t *testing.T) {
+	t.Parallel()
 	t.Run("one device", func(t *testing.T) { testTwoHiddenMoves(t, false) })
 	t.Run("two devices", func(t *testing.T) { testTwoHiddenMoves(t, true) })
 }
@@ -269,6 +270,7 @@ func TestNewRelayIsNotAskedAboutAHiddenRelayWithoutContacts(t *testing.T) {
 }
 
 func TestBlockedContactCannotRecognizeTheNewAddress(t *testing.T) {
+	t.Parallel()
 	for name, hasEarlierDrain := range map[string]bool{"one move": false, "an earlier address drains": true} {
 		t.Run(name, func(t *testing.T) {
 			a := startPrivacyAudit(t)

@@ -15,6 +15,7 @@ import (
 )
 
 func TestSiblingGetsHistoryPastTheLimitsOfOneMail(t *testing.T) {
+	t.Parallel()
 	smallFiles := []pgpmime.Attachment{{FileName: "note", Data: []byte("note")}}
 	for name, fileLists := range map[string][][]pgpmime.Attachment{
 		"200 messages with a file":   slices.Repeat([][]pgpmime.Attachment{smallFiles}, 200),
@@ -31,6 +32,7 @@ func TestSiblingGetsHistoryPastTheLimitsOfOneMail(t *testing.T) {
 }
 
 func TestSiblingGetsHistoryPastTheSizeLimitOfTheRelay(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ limit, fileSize int }{
 		"above the size of a fragment": {9 << 20, 10 << 20},
 		"below it":                     {1 << 20, 3 << 20},

@@ -12,6 +12,7 @@ import (
 )
 
 func TestInviteLinkLastsUntilAnyDeviceWithdrawsIt(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		// change returns the device that answers afterwards.
 		change  func(*testDevice) *testDevice

@@ -64,6 +64,7 @@ func removeBackupLocation(t *testing.T, path string) {
 }
 
 func TestKnownIssueRestoreLacksTheStateOfInviteLinks(t *testing.T) {
+	t.Parallel()
 	// An earlier release ended a group's link at a removal without a record of it, so keeping the link could readmit that member.
 	t.Run("backup of an earlier release", func(t *testing.T) {
 		group, alice, _, _ := startGroup(t)

@@ -43,6 +43,7 @@ func TestStatusAdvisesNoMoveAfterThatOfASibling(t *testing.T) {
 }
 
 func TestStatusReportsNoProblemWithTheCompleteMoveOfASibling(t *testing.T) {
+	t.Parallel()
 	for _, hasReadRecord := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasReadRecord ", hasReadRecord), func(t *testing.T) {
 			relays, laptop, _ := startChat(t, 3)
@@ -75,6 +76,7 @@ func TestLeavingNamesTheRelayThatCannotBeAsked(t *testing.T) {
 }
 
 func TestLeavingKeepsTheMoveOfASibling(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(*testDevice) (move.ChangeResult, error){
 		"before the relay is picked": func(d *testDevice) (move.ChangeResult, error) {
 			return d.LeaveClosingRelays(t.Context(), move.Options{})
@@ -95,6 +97,7 @@ func TestLeavingKeepsTheMoveOfASibling(t *testing.T) {
 }
 
 func TestLeavingKeepsTheAddressesOnOtherRelays(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ suggested, expected []string }{
 		"an unused relay is suggested": {[]string{"relay2.test", "relay4.test"}, []string{"relay4.test", "relay3.test", "relay2.test"}},
 		"only a used one is":           {[]string{"relay2.test"}, []string{"relay3.test", "relay2.test"}},

@@ -37,6 +37,7 @@ func TestLocalDeletionDoesNotReachARestoredDevice(t *testing.T) {
 }
 
 func TestHistoryRevivesNoPlaceholderThatWasDeletedEverywhere(t *testing.T) {
+	t.Parallel()
 	for name, deleteEverywhere := range map[string]func(bob, phone *testDevice){
 		"by its author":    func(bob, _ *testDevice) { bob.deleteFirstMessage() },
 		"with its contact": func(bob, phone *testDevice) { requireNoError(phone.t, phone.DeleteContact(bob.Fingerprint())) },

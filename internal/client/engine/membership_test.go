@@ -90,6 +90,7 @@ func TestQueuedMessageSkipsWhomItMayNoLongerReach(t *testing.T) {
 }
 
 func TestGroupHidesARetiredListFromABlockedMember(t *testing.T) {
+	t.Parallel()
 	for _, leavesGroup := range []bool{false, true} {
 		t.Run(fmt.Sprint("leaves=", leavesGroup), func(t *testing.T) {
 			group, alice, bob, mallory := startGroup(t)

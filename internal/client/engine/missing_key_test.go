@@ -22,6 +22,7 @@ func (d *testDevice) addMemberWithoutKey(groupID string, member *testDevice) {
 }
 
 func TestSiblingSendsToAMemberWhoseKeyTheSenderLacked(t *testing.T) {
+	t.Parallel()
 	for name, hasKeyFirst := range map[string]bool{"key arrives later": false, "sibling has the key": true} {
 		t.Run(name, func(t *testing.T) {
 			group, alice, bob, _ := startGroup(t)
@@ -72,6 +73,7 @@ func TestSiblingSendsToAMemberWhomTheRelayHasDeferred(t *testing.T) {
 }
 
 func TestSiblingSendsNoExpiredMessageToAMemberWhoseKeyTheSenderLacked(t *testing.T) {
+	t.Parallel()
 	for absence, isExpected := range map[time.Duration]bool{time.Minute: true, 3 * time.Hour: false} {
 		t.Run(absence.String(), func(t *testing.T) {
 			group, alice, bob, _ := startGroup(t)

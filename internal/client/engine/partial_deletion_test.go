@@ -18,6 +18,7 @@ func runComparison(first, second *testDevice) {
 }
 
 func TestContactDeletionCoversMessagesThatTheDeviceLacked(t *testing.T) {
+	t.Parallel()
 	for syncCount := range 5 {
 		t.Run(fmt.Sprint("after ", syncCount, " steps of the comparison"), func(t *testing.T) {
 			_, laptop, bob := startChat(t, 2)
@@ -40,6 +41,7 @@ func TestContactDeletionCoversMessagesThatTheDeviceLacked(t *testing.T) {
 }
 
 func TestContactDeletionKeepsALaterMessageThatArrivesAsHistory(t *testing.T) {
+	t.Parallel()
 	for name, offsets := range map[string][2]time.Duration{"equal clocks": {}, "fast deleting device": {time.Hour, 0}, "slow sibling": {0, -5 * time.Minute}} {
 		t.Run(name, func(t *testing.T) {
 			relays, laptop, bob := startChat(t, 2)
@@ -60,6 +62,7 @@ func TestContactDeletionKeepsALaterMessageThatArrivesAsHistory(t *testing.T) {
 }
 
 func TestOnlyALaterGroupMessageUndoesAContactDeletion(t *testing.T) {
+	t.Parallel()
 	for _, hasLaterMessage := range []bool{false, true} {
 		t.Run(fmt.Sprint(hasLaterMessage), func(t *testing.T) {
 			group, alice, laptop, _ := startGroup(t)

@@ -189,6 +189,7 @@ func restoreBackupFromBeforeASplit(t *testing.T, isCopyFirst bool) (original, co
 }
 
 func TestRestoreRemovesTheBackupsWriterUnderEitherID(t *testing.T) {
+	t.Parallel()
 	for name, isCopyFirst := range map[string]bool{"same ID": false, "successor ID": true} {
 		t.Run(name, func(t *testing.T) {
 			original, _ := restoreBackupFromBeforeASplit(t, isCopyFirst)
@@ -198,6 +199,7 @@ func TestRestoreRemovesTheBackupsWriterUnderEitherID(t *testing.T) {
 }
 
 func TestRestoreKeepsASeparateCopyUnderEitherID(t *testing.T) {
+	t.Parallel()
 	for name, isCopyFirst := range map[string]bool{"successor ID": false, "same ID": true} {
 		t.Run(name, func(t *testing.T) {
 			original, copied := restoreBackupFromBeforeASplit(t, isCopyFirst)
@@ -210,6 +212,7 @@ func TestRestoreKeepsASeparateCopyUnderEitherID(t *testing.T) {
 }
 
 func TestRestoreRemovesTheCopyThatWroteTheBackup(t *testing.T) {
+	t.Parallel()
 	for name, isCopyFirst := range map[string]bool{"successor ID": false, "same ID": true} {
 		t.Run(name, func(t *testing.T) {
 			_, alice, bob := startChat(t, 2)
@@ -240,6 +243,7 @@ func TestRestoreRevivesNoRemovedCopy(t *testing.T) {
 }
 
 func TestRestoreRemovesTheSurvivorOfAMutualRemoval(t *testing.T) {
+	t.Parallel()
 	for name, isRolledBack := range map[string]bool{"same ID": false, "successor ID": true} {
 		t.Run(name, func(t *testing.T) {
 			_, alice, laptop := startChat(t, 2)
@@ -274,6 +278,7 @@ func removeDeviceDuringASplit(t *testing.T, isCopyFirst bool) (original, copied 
 }
 
 func TestRemovalOutranksAConcurrentSplit(t *testing.T) {
+	t.Parallel()
 	for name, isCopyFirst := range map[string]bool{"same ID": false, "successor ID": true} {
 		t.Run(name, func(t *testing.T) {
 			original, _ := removeDeviceDuringASplit(t, isCopyFirst)
@@ -283,6 +288,7 @@ func TestRemovalOutranksAConcurrentSplit(t *testing.T) {
 }
 
 func TestOfflineRemovalKeepsASeparateCopyUnderEitherID(t *testing.T) {
+	t.Parallel()
 	for name, isCopyFirst := range map[string]bool{"successor ID": false, "same ID": true} {
 		t.Run(name, func(t *testing.T) {
 			original, copied := removeDeviceDuringASplit(t, isCopyFirst)

@@ -11,6 +11,7 @@ import (
 )
 
 func TestOmissionByVostokRemovesNobody(t *testing.T) {
+	t.Parallel()
 	for name, hasMissedMessage := range map[string]bool{"quiet group": false, "missed message": true} {
 		t.Run(name, func(t *testing.T) {
 			created, omitted, bob, sender := startGroup(t)
@@ -78,6 +79,7 @@ func keepsRemovedMemberAfterAbsence(t *testing.T, deletesNotice, isSenderTheCrea
 }
 
 func TestAbsentMemberLearnsAnOldRemoval(t *testing.T) {
+	t.Parallel()
 	for name, deletesNotice := range map[string]bool{"any member": false, "creator without the notice": true} {
 		t.Run(name, func(t *testing.T) {
 			if keepsRemovedMemberAfterAbsence(t, deletesNotice, deletesNotice) {

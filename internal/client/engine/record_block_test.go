@@ -11,6 +11,7 @@ import (
 )
 
 func TestBlockInTheAccountRecordDoesNotApplyToWaitingMail(t *testing.T) {
+	t.Parallel()
 	for name, wasBlocked := range map[string]bool{"block": false, "unblock": true} {
 		t.Run(name, func(t *testing.T) {
 			_, alice, bob := startChat(t, 2)
@@ -33,6 +34,7 @@ func TestBlockInTheAccountRecordDoesNotApplyToWaitingMail(t *testing.T) {
 
 // No sibling's mail follows if the profile is restored, or that mail is lost with its relay.
 func TestBlockInTheAccountRecordReachesTheAddressBook(t *testing.T) {
+	t.Parallel()
 	for name, isRunning := range map[string]bool{"sync": false, "run": true} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 2)

@@ -67,6 +67,7 @@ func TestRunningOnlyDeviceSharesItsMessagesWithARestoredOne(t *testing.T) {
 }
 
 func TestQueueIsSubmittedOnlyAfterTheWaitingMailIsRead(t *testing.T) {
+	t.Parallel()
 	for name, submitQueue := range map[string]func(*testDevice){
 		"at the start of Run": (*testDevice).startRun,
 		"before Run has reconnected": func(d *testDevice) {
@@ -138,6 +139,7 @@ func (c staleConnection) Write(data []byte) (int, error) {
 }
 
 func TestRunReadsBeforeItSubmitsAfterAChangeOfNetwork(t *testing.T) {
+	t.Parallel()
 	for name, failsFirstLogin := range map[string]bool{"the old connection is silent": false, "the network returns after a failed login": true} {
 		t.Run(name, func(t *testing.T) {
 			relays, laptop, bob := startChat(t, 2)

@@ -98,6 +98,7 @@ func TestAmendmentThatAnEarlierReleaseShowsAsTextIsApplied(t *testing.T) {
 }
 
 func TestUpgradeConvertsAReactionThatWasStoredAsText(t *testing.T) {
+	t.Parallel()
 	for firstIndex, name := range []string{"own digest", "sibling's digest"} {
 		t.Run(name, func(t *testing.T) {
 			_, laptop, bob := startChat(t, 2)

@@ -41,6 +41,7 @@ func (d *testDevice) revealsAddress(groupID string, mover *testDevice) bool {
 }
 
 func TestAdditionGivesAnotherProgramOnlyASharedAddress(t *testing.T) {
+	t.Parallel()
 	for trigger, expected := range map[string]bool{
 		"mover has written": true, "mover has not written": false, "newcomer uses Vostok": false, "mover blocks a member": false,
 		"mover has blocked a member since": false, "mover has retired again": false, "message precedes an addition": false,

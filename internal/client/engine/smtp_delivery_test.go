@@ -31,6 +31,7 @@ func (l blockedListener) Accept() (net.Conn, error) {
 
 // Both HTTPS ports are blocked during the delivery, so neither relay can open a link, and no batch reply gives a receipt.
 func TestSiblingRepeatsChatThatWentOverSMTPOnlyAfterARollback(t *testing.T) {
+	t.Parallel()
 	for fault, expectedResendCount := range map[string]int{"restart": 0, "rollback": 1} {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()

@@ -122,6 +122,7 @@ func TestBlockedMemberUndoesTheirRemoval(t *testing.T) {
 }
 
 func TestRestoreKeepsNoLinkThatMayBeWithdrawn(t *testing.T) {
+	t.Parallel()
 	for _, cause := range []string{"removal", "earlier schema", "removal by a sibling", "removal with a later sibling"} {
 		t.Run(cause, func(t *testing.T) {
 			group, alice, _, carol := startGroup(t)
@@ -214,6 +215,7 @@ func TestSiblingKeepsALinkThatWasMadeAfterARemoval(t *testing.T) {
 }
 
 func TestRestoreKeepsInviteLinksUnlessTheOriginalStays(t *testing.T) {
+	t.Parallel()
 	for _, keepsOriginal := range []bool{false, true} {
 		t.Run(fmt.Sprint("keepsOriginal ", keepsOriginal), func(t *testing.T) {
 			group, alice, _, _ := startGroup(t)

@@ -22,6 +22,7 @@ func (d *testDevice) expectGroupHistory(groupID string, expected ...string) {
 }
 
 func TestMessageFollowsAnErasedOneFromAFastClock(t *testing.T) {
+	t.Parallel()
 	for name, isBlocked := range map[string]bool{"blocked": true, "deleted": false} {
 		t.Run(name, func(t *testing.T) {
 			group, alice, bob, carol := startGroup(t)

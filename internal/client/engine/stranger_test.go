@@ -7,6 +7,7 @@ import (
 )
 
 func TestDeletionWithdrawsOnlyTheLastSightingOfAStranger(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		interact func(user, stranger *testDevice)
 		isSeen   bool

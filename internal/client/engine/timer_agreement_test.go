@@ -105,6 +105,7 @@ func TestTimerChangesOfVostokApplyInAnyOrderUnderAnyClock(t *testing.T) {
 }
 
 func TestNoTimestampPreventsAChangeOfTheTimer(t *testing.T) {
+	t.Parallel()
 	for _, timestamp := range []int64{time.Now().AddDate(1, 0, 0).UnixMilli(), 1 << 46, 1<<47 - 1} {
 		t.Run(strconv.FormatInt(timestamp, 10), func(t *testing.T) {
 			group, alice, bob, carol := startGroup(t)

@@ -56,6 +56,7 @@ func syncInTurn(devices ...*testDevice) {
 const hourTimerText = "Messages now disappear after 1h0m0s."
 
 func TestClockCorrectionExpiresNoMessage(t *testing.T) {
+	t.Parallel()
 	for name, isOnlineWhileSlow := range map[string]bool{"online": true, "offline": false} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 2)
@@ -112,6 +113,7 @@ func TestContactDeletionErasesOnlyWhatTheDeletingDeviceHad(t *testing.T) {
 }
 
 func TestContactDeletionErasesWhatASiblingFetchesLater(t *testing.T) {
+	t.Parallel()
 	for name, laterTexts := range map[string][]string{"silent contact": nil, "contact writes before the sync": {"new"}} {
 		t.Run(name, func(t *testing.T) {
 			_, bob, laptop := startChat(t, 2)

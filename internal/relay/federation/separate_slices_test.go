@@ -22,7 +22,7 @@ func buildSlicedRequest(messageCount int) *outgoing {
 	request := &outgoing{Batch: queue.Batch{Domain: remoteDomain, Stream: queue.StreamUpdate}}
 	for range messageCount {
 		request.Messages = append(request.Messages, queue.Message{
-			Content: &queue.Content{Envelope: update, IsSliced: true}, RecipientCount: separateSliceCount, PackedRecipients: queue.PackRecipients(nil, update, nil),
+			Content: &queue.Content{Envelope: envelope.Envelope{Class: update.Class, Data: update.Data}, IsSliced: true}, RecipientCount: separateSliceCount, PackedRecipients: queue.PackRecipients(nil, update, nil),
 		})
 	}
 	return request

@@ -34,7 +34,7 @@ func TestImportContinuesOneOfStoreFormat3(t *testing.T) {
 			requireNoError(t, os.CopyFS(filepath.Join(source, alice.Address.String()), files))
 			_, err := server.Import(t.Context(), relays.Config(0).Directory, server.ImportOptions{MailboxesDirectory: source})
 			requireNoError(t, err)
-			relays.Restart(0)
+			relays.RestartWithoutWitnesses(0)
 			if actual := string(bytes.Join(relays.FetchMail(alice), nil)); actual != expected {
 				t.Fatalf("the mailbox has %q, expected %q", actual, expected)
 			}

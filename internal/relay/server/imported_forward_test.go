@@ -26,7 +26,7 @@ func importMailbox(t *testing.T, relays *relaytest.Network, messages ...[]byte) 
 	relays.Stop(0)
 	_, err := server.Import(t.Context(), relays.Config(0).Directory, server.ImportOptions{MailboxesDirectory: source})
 	requireNoError(t, err)
-	relays.Restart(0)
+	relays.RestartWithoutWitnesses(0)
 	return owner
 }
 

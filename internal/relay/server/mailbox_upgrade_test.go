@@ -45,7 +45,7 @@ func TestMailboxesDrainsAndSubscribersOfStoreFormat2KeepWorking(t *testing.T) {
 	requireNoError(t, os.RemoveAll(directory))
 	requireNoError(t, os.CopyFS(directory, archive))
 	requireNoError(t, os.Remove(filepath.Join(directory, "expected.json")))
-	relays.Restart(0)
+	relays.RestartWithoutWitnesses(0)
 
 	reader, sender := api.Credentials{Address: "reader@relay1.test", Password: "correct horse battery staple"}, relays.CreateAccount(1)
 	var digests []string

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,10 +13,12 @@ import (
 
 func (n closingNetwork) requireReasons(expected ...string) server.Verdict {
 	n.t.Helper()
-	verdict := *n.getFullStatus().Verdict
-	if verdict.IsSafeToStop != (len(expected) == 0) || !slices.EqualFunc(verdict.Reasons, expected, strings.Contains) {
-		n.t.Fatalf("the verdict is %+v, expected the reasons %q", verdict, expected)
-	}
+	var verdict server.Verdict
+	// A census that was slow is reused for a while.
+	n.WaitUntil(fmt.Sprintf("the verdict has the reasons %q", expected), func() bool {
+		verdict = *n.getFullStatus().Verdict
+		return verdict.IsSafeToStop == (len(expected) == 0) && slices.EqualFunc(verdict.Reasons, expected, strings.Contains)
+	})
 	return verdict
 }
 
