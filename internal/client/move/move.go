@@ -259,7 +259,7 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 			return err
 		})
 		if err != nil {
-			return ChangeResult{}, fmt.Errorf("create an address on %s: %w", edit.addedDomain, err)
+			return ChangeResult{}, &SignUpError{Domain: edit.addedDomain, Err: err}
 		}
 		crashpoint.Reach("client.move.after-sign-up")
 		change.Added, result.Address, offsets[edit.addedDomain] = []api.Credentials{login}, login.Address, offset
