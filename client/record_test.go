@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,9 +86,21 @@ func TestRunningSiblingLearnsOfAMoveOffADeadRelay(t *testing.T) {
 	f := startMoveFixture(t, 5)
 	first := f.createUser(0)
 	sibling := f.linkSibling(first)
+	// A sibling that finds a change without an upload in its first pass takes over at once. To
+	// exclude that case, the sibling reads the uploads only after the move has returned.
+	hasMoved := make(chan struct{})
+	sibling.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
+		if strings.HasPrefix(request.URL.Path, api.PathUploads) {
+			<-hasMoved
+			request = request.WithContext(t.Context())
+		}
+		return next.RoundTrip(request)
+	})
 	sibling.startRunning()
 	f.Stop(0)
-	moved := f.requireQueued(first.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	result, err := first.Move(t.Context(), f.Domain(1), client.MoveOptions{})
+	close(hasMoved)
+	moved := f.requireQueued(result, err)
 	f.WaitUntil("the sibling has the new address", func() bool { return sibling.hasAddresses(moved.Addresses) })
 	f.WaitUntil("the sibling sees the queued announcement", func() bool { return sibling.requireStatus().State == client.ChangeStateQueued })
 	if requests := sibling.takeRequests(); slices.ContainsFunc(requests, func(request string) bool { return strings.HasSuffix(request, "PUT uploads") }) {

@@ -19,3 +19,6 @@ deadline interrupted a partial write, so the node took a link that made progress
 
 `TestRunningSiblingLearnsOfAMoveOffADeadRelay` failed once on that machine, after 34 seconds: the sibling uploaded too. It does so by design if the
 upload is missing after 30 seconds, or in its first pass. We infer one of these. 990 further runs passed, 310 of them with delayed requests, and we changed nothing.
+It failed again, after 42 seconds. The duration was a false lead: under the same load, passing runs take 13 to 62 seconds. The test started `Run` without
+waiting for its first pass, which is forced, and which uploads if it falls between the mover's record write and the mover's upload. The test now orders the
+sibling's requests for uploads after the move. `TestWatchedWriteLeavesTheUploadToTheSibling` checks the 30 seconds without any concurrency.
