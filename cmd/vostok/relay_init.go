@@ -25,10 +25,11 @@ const noKnownRelay = "none"
 
 func (c *relayCommands) newInitCommand() *cobra.Command {
 	var domain, email, certificateFile, keyFile, knownRelay string
+	var partners []string
 	command := &cobra.Command{
-		Use:   "init --domain DOMAIN --known-relay RELAY",
+		Use:   "init --domain DOMAIN --partner RELAY...",
 		Short: "Write the configuration and the keys, and print the DNS records",
-		Example: `  vostok relay init --dir /var/lib/vostok --domain chat.example.org --known-relay other.example.net
+		Example: `  vostok relay init --dir /var/lib/vostok --domain chat.example.org --partner one.example.net --partner two.example.com
   vostok relay init --domain chat.example.org --known-relay none --certificate fullchain.pem --key privkey.pem`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -49,12 +50,13 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 			if err := errors.Join(certificateErr, keyErr); err != nil {
 				return err
 			}
-			knownRelays, err := c.selectKnownRelays(knownRelay)
+			knownRelays, err := c.selectKnownRelays(knownRelay, partners)
 			if err != nil {
 				return addUsageHint(command, err)
 			}
 			config, err := server.Init(c.directory, server.InitOptions{Domain: domain, Configure: func(config *server.Config) {
 				config.Records.SuggestedRelays = append(config.Records.SuggestedRelays, knownRelays...)
+				config.PartnerRelays = partners
 				config.Monitoring.Listen = defaultMonitoringAddress
 				if certificateFile == "" {
 					config.TLS.ACMEDirectory, config.TLS.ACMEEmail = server.LetsEncryptDirectory, email
@@ -71,6 +73,7 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&domain, "domain", "", "mail `DOMAIN` of the relay")
 	flags.StringVar(&knownRelay, "known-relay", "", "any other Vostok `RELAY`, from which this one learns where its users can keep their records, or "+noKnownRelay)
+	flags.StringSliceVar(&partners, "partner", nil, "`RELAY` of another operator, for your users' second addresses and as a replacement if yours dies; repeat it for at least two")
 	flags.StringVar(&email, "email", "", "contact `ADDRESS` for Let's Encrypt")
 	flags.StringVar(&certificateFile, "certificate", "", "PEM `FILE` with the certificate chain, instead of Let's Encrypt")
 	flags.StringVar(&keyFile, "key", "", "PEM `FILE` with the key of --certificate")
@@ -79,10 +82,13 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 
 // selectKnownRelays returns the relay that flagValue or the operator at a terminal names. A
 // relay without one has no record relays for its users, so that needs an explicit choice.
-// On a local network, every relay knows all others.
-func (c *relayCommands) selectKnownRelays(flagValue string) ([]string, error) {
+// On a local network, every relay knows all others. Elsewhere, the default is the partners.
+func (c *relayCommands) selectKnownRelays(flagValue string, partners []string) ([]string, error) {
 	input, isFile := c.app.stdin.(*os.File)
 	isNeeded := flagValue == "" && c.app.networkFile == ""
+	if isNeeded && len(partners) > 0 {
+		return partners, nil
+	}
 	if isNeeded && !c.app.jsonOutput && isFile && term.IsTerminal(int(input.Fd())) {
 		fmt.Fprintf(c.app.stderr, "Name any other Vostok relay, so that your users can find each other if yours dies (or %q): ", noKnownRelay)
 		answer, _ := bufio.NewReader(input).ReadString('\n') // An empty answer is refused below.
@@ -142,6 +148,10 @@ func (c *relayCommands) printSetup(config server.Config) error {
 		if len(config.Records.SuggestedRelays) == 0 {
 			fmt.Fprintln(w, "4. Name any other Vostok relay in records.suggested_relays, or have its operator name yours.")
 			fmt.Fprintln(w, "   Until then, your users cannot find each other if this relay dies.")
+		}
+		if len(config.PartnerRelays) == 0 {
+			fmt.Fprintln(w, "\nName two relays of other operators in partner_relays. Until then, your users get no")
+			fmt.Fprintln(w, "second address, and do not move by themselves if this relay dies.")
 		}
 	})
 }

@@ -78,6 +78,7 @@ If DIR already holds a network, start the relays that are down, with their data.
 	addNetworkDirectoryFlag(command, &options.Directory)
 	command.Flags().IntVar(&relayCount, "relays", defaultRelayCount, "number of relays")
 	command.Flags().IntVar(&replicaCount, "replicas", 1, "nodes of each relay: 1 or 3")
+	command.Flags().BoolVar(&options.HasPartners, "partners", false, "make the relays partners of each other")
 	command.Flags().Float64Var(&options.TimeScale, "time-scale", 0, "run protocol timers `K` times faster than real time")
 	return command
 }

@@ -98,6 +98,9 @@ type Info struct {
 	FreeAccounts uint64 `json:"free_accounts"`
 	// RecordRelays are relays of other operators that keep records, best first.
 	RecordRelays []string `json:"record_relays,omitempty"`
+	// PartnerRelays are the relays that the operator has named for its users' second
+	// addresses and for the replacement of this relay, in the order of the configuration.
+	PartnerRelays []string `json:"partner_relays,omitempty"`
 }
 
 // Limits are the relay's configured limits.

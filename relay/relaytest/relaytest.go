@@ -39,6 +39,8 @@ var getDKIMKey = sync.OnceValues(server.GenerateDKIMKey)
 type Options struct {
 	// TimeScale is the number of clock seconds per real second; 0 means 1.
 	TimeScale float64
+	// HasPartners makes the relays partners of each other.
+	HasPartners bool
 	// Configure, if set, edits the configuration of each relay.
 	Configure func(*server.Config)
 	// ConfigureOptions, if set, edits the options of a relay before each start.
@@ -60,6 +62,7 @@ type Network struct {
 	network     *network.Network
 	networkFile string
 	transport   *http.Transport
+	domains     []string
 	nodes       []*node
 }
 
@@ -85,7 +88,9 @@ func Start(t testing.TB, relayCount int, options Options) *Network {
 	}
 	n.requireNoError(os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
 	for index := range relayCount {
-		domain := fmt.Sprintf("relay%d.test", index+1)
+		n.domains = append(n.domains, fmt.Sprintf("relay%d.test", index+1))
+	}
+	for _, domain := range n.domains {
 		n.addNode(filepath.Join(directory, domain), domain, authority, &file)
 	}
 	for _, index := range options.StockIndexes {
@@ -143,6 +148,9 @@ func (n *Network) addNode(directory, domain string, authority *testnet.Authority
 
 func (n *Network) configureRelay(config *server.Config) {
 	config.Federation.BatchDelay = server.Duration(batchDelay)
+	if n.options.HasPartners {
+		config.PartnerRelays = testnet.ListPartners(n.domains, config.Domain)
+	}
 	if n.options.Configure != nil {
 		n.options.Configure(config)
 	}

@@ -27,7 +27,7 @@ func (h *Handler) buildInfo(request *http.Request) (api.Info, error) {
 	return api.Info{
 		Domain: h.options.Accounts.Domain(), Time: h.options.Clock.Now().UTC(), Limits: h.options.Limits, RecordRelays: h.options.RecordRelays(),
 		Shutdown: capacity.Shutdown.Notice, FreeAccounts: capacity.FreeAccounts, Epoch: h.options.Mailboxes.GetEpoch(),
-		AnswersQueries: true,
+		AnswersQueries: true, PartnerRelays: h.options.PartnerRelays,
 	}, err
 }
 

@@ -49,9 +49,10 @@ type Options struct {
 	Mailboxes *mailbox.Service
 	Clock     *clock.Clock
 	Logger    *slog.Logger
-	// Limits and RecordRelays are reported to clients.
-	Limits       api.Limits
-	RecordRelays func() []string
+	// Limits, RecordRelays and PartnerRelays are reported to clients.
+	Limits        api.Limits
+	RecordRelays  func() []string
+	PartnerRelays []string
 	// Routes are served beside those of the account and its devices.
 	Routes []Route
 }

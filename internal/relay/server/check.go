@@ -53,7 +53,7 @@ func Check(ctx context.Context, config Config, relays *network.Network) []Findin
 	for _, service := range network.Services() {
 		checks = append(checks, func(ctx context.Context) Finding { return c.checkService(ctx, service) })
 	}
-	checks = append(checks, c.checkInbound, c.checkOutboundSMTP, c.checkRecordRelays)
+	checks = append(checks, c.checkInbound, c.checkOutboundSMTP, c.checkRecordRelays, c.checkPartners)
 	return runChecks(ctx, checks)
 }
 

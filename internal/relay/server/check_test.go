@@ -13,7 +13,7 @@ import (
 
 func TestCheckNamesEachFault(t *testing.T) {
 	t.Parallel()
-	relays := relaytest.Start(t, 4, relaytest.Options{})
+	relays := relaytest.Start(t, 4, relaytest.Options{HasPartners: true})
 	const dkimName = "vostok._domainkey.relay1.test"
 	for name, test := range map[string]struct {
 		breakNetwork func(*network.File)
@@ -38,7 +38,7 @@ func TestCheckNamesEachFault(t *testing.T) {
 		"one relay without SMTP":   {func(file *network.File) { file.Relays[1].SMTPPort = 0 }, nil},
 		"wrong protocol":           {func(file *network.File) { file.Relays[0].IMAPPort = file.Relays[0].SubmissionPort }, map[string]string{"imap": "greeting"}},
 		"missing port":             {func(file *network.File) { file.Relays[0].SubmissionPort = 0 }, map[string]string{"submission": "firewall"}},
-		"unreachable record relay": {func(file *network.File) { file.Relays = file.Relays[:3] }, map[string]string{"records": "relay4.test"}},
+		"unreachable record relay": {func(file *network.File) { file.Relays = file.Relays[:3] }, map[string]string{"records": "relay4.test", "partners": "partner relay relay4.test"}},
 	} {
 		file, err := network.ReadFile(relays.NetworkFile())
 		requireNoError(t, err)

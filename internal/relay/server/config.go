@@ -39,6 +39,8 @@ type Config struct {
 	Version int    `toml:"version" comment:"Format version of this file."`
 	Domain  string `toml:"domain" comment:"Mail domain of the relay. It cannot change after the first start."`
 
+	PartnerRelays []string `toml:"partner_relays" comment:"Relays of other operators that you trust with your users. New users get a second address on one, and devices move to one if this relay dies. Name at least two."`
+
 	Listen     ListenConfig     `toml:"listen" comment:"Listen addresses, as host:port. An empty host means all interfaces."`
 	Monitoring MonitoringConfig `toml:"monitoring"`
 	TLS        TLSConfig        `toml:"tls"`
@@ -213,6 +215,9 @@ func (c *Config) validate() error {
 		return fmt.Errorf("domain: %w", err)
 	}
 	c.Domain = domain
+	if c.PartnerRelays, err = parsePartners(c.Domain, c.PartnerRelays); err != nil {
+		return fmt.Errorf("partner_relays: %w", err)
+	}
 	if c.Records.SuggestedRelays, err = parseRelays(c.Records.SuggestedRelays); err != nil {
 		return fmt.Errorf("records.suggested_relays: %w", err)
 	}

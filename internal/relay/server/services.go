@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/partner"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/push"
 	"example.org/vostok/internal/relay/queue"
@@ -46,6 +47,7 @@ type services struct {
 	holder      *holder.Service
 	drains      *drain.Service
 	records     *records.Service
+	partners    *partner.Monitor
 	push        *push.Service // nil without a notifier
 
 	// routes are the API endpoints. Each service adds its own when it is built.
@@ -119,6 +121,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		"notices":   func(ctx context.Context) error { return set.receiver.RunNotices(ctx, set.peers) },
 		"holder":    set.holder.Run,
 		"records":   set.records.Run,
+		"partners":  set.partners.Run,
 		"shutdown":  set.shutdown.Run,
 		"drain":     set.drains.Run,
 	} {
@@ -158,6 +161,9 @@ func (s *Server) buildServices(ctx context.Context) (*services, error) {
 	}
 	s.buildDrainServices(set)
 	if err := s.buildReleaseServices(ctx, set); err != nil {
+		return nil, err
+	}
+	if err := s.buildPartnerMonitor(ctx, set); err != nil {
 		return nil, err
 	}
 	return set, nil

@@ -91,7 +91,7 @@ func (s *Server) buildAPIHandler(set *services) *httpd.Handler {
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Routes: set.routes,
 		Memory: set.memory, Clock: s.options.Clock, Logger: s.options.Logger,
 		Limits:       api.Limits{MessageSize: s.config.Limits.MessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
-		RecordRelays: set.records.GetDirectory().Suggest, Gate: set.gate,
+		RecordRelays: set.records.GetDirectory().Suggest, PartnerRelays: s.config.PartnerRelays, Gate: set.gate,
 	})
 }
 

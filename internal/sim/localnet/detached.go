@@ -86,6 +86,11 @@ func load(options Options) (*Network, error) {
 	if len(options.Replicated) > 0 && len(n.nodes) == len(nodeCounts) {
 		return nil, fmt.Errorf("%s holds a network without replicas", options.Directory)
 	}
+	if options.HasPartners && len(nodeCounts) > 1 {
+		if config, err := server.LoadConfig(n.nodes[0].directory); err == nil && len(config.PartnerRelays) == 0 {
+			return nil, fmt.Errorf("%s holds a network without partners", options.Directory)
+		}
+	}
 	return n, nil
 }
 

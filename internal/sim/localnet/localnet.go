@@ -56,6 +56,8 @@ type Options struct {
 	Domains []string
 	// Replicated lists the domains whose relays run as three nodes.
 	Replicated []string
+	// HasPartners makes the relays partners of each other.
+	HasPartners bool
 	// TimeScale is the number of protocol seconds per real second; 0 means 1.
 	TimeScale float64
 	// Environment holds NAME=value entries for every relay process.
@@ -223,6 +225,9 @@ func (n *Network) initializeRelay(ctx context.Context, directory string, options
 	options.Configure = func(config *server.Config) {
 		// Devices that present no address of their own share that of their host.
 		config.Limits.ExemptNetworks = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
+		if n.options.HasPartners {
+			config.PartnerRelays = testnet.ListPartners(n.options.Domains, config.Domain)
+		}
 		if configure != nil {
 			configure(config)
 		}
