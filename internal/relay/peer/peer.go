@@ -48,7 +48,7 @@ const (
 	KindQuery        Kind = 9
 	KindStream       Kind = 10
 	KindLargeMessage Kind = 11
-	KindPartner      Kind = 12
+	KindPartner      Kind = 13
 )
 
 // hasHeartbeats reports whether every relay that serves the kind sends heartbeats.
