@@ -115,6 +115,11 @@ type Limits struct {
 type ShutdownNotice struct {
 	Date            time.Time `json:"date"`
 	SuggestedRelays []string  `json:"suggested_relays,omitempty"`
+	// AnnouncedAt is the time of the last change, from which automatic moves are spread. The relay
+	// sets it and Weights, and the notice mail has neither.
+	AnnouncedAt time.Time `json:"announced_at,omitzero"`
+	// Weights has the FreeAccounts that each suggested relay advertised to the closing one.
+	Weights map[string]uint64 `json:"weights,omitempty"`
 }
 
 // AccountRequest is the body of PUT PathAccount, which creates the account of

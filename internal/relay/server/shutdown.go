@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -71,11 +72,35 @@ func (s *Server) reviewNotice(ctx context.Context, shutdown ShutdownNotice) (res
 	if len(shutdown.SuggestedRelays) == 0 {
 		result.Warnings = append(result.Warnings, "the notice suggests no relay, so every user has to find one")
 	}
+	var weighing sync.WaitGroup
+	weighing.Go(func() { shutdown.Weights = s.fetchWeights(ctx, shutdown.SuggestedRelays) })
 	for _, finding := range checkOtherRelays(ctx, s.options.Network, shutdown.SuggestedRelays, true) {
 		result.Warnings = append(result.Warnings, finding.Error())
 	}
+	weighing.Wait()
 	result.Notice = &shutdown
 	return result, nil
+}
+
+// fetchWeights returns the free accounts of those of domains that advertise any, or nil.
+func (s *Server) fetchWeights(ctx context.Context, domains []string) (weights map[string]uint64) {
+	var requests []func(context.Context) uint64
+	for _, domain := range domains {
+		requests = append(requests, func(ctx context.Context) uint64 {
+			info, _ := fetchInfo(ctx, s.options.Network, domain) // checkOtherRelays reports a failure.
+			return info.FreeAccounts
+		})
+	}
+	for index, weight := range runChecks(ctx, requests) {
+		if weight == 0 {
+			continue
+		}
+		if weights == nil {
+			weights = map[string]uint64{}
+		}
+		weights[domains[index]] = weight
+	}
+	return weights
 }
 
 // Forward is an operator's order to drain one address.

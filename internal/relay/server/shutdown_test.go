@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -47,14 +48,18 @@ func TestShutdownClosesSignUpsAndTellsEveryAccountOnce(t *testing.T) {
 	_, err := relays.API().PutDrain(t.Context(), logins[0], api.DrainRequest{ForwardTo: []address.Address{moved.Address}})
 	requireNoError(t, err)
 	expected := &server.ShutdownNotice{Date: relays.Clock().Now().Add(40 * day).UTC().Truncate(day), SuggestedRelays: []string{"relay2.test"}}
+	published, start := *expected, relays.Clock().Now().Truncate(time.Second)
 	for range 2 {
 		result, err := server.SetShutdown(t.Context(), directory, &server.ShutdownNotice{Date: expected.Date, SuggestedRelays: []string{"https://Relay2.test/"}})
-		if err != nil || result.Warnings != nil || !reflect.DeepEqual(result.Notice, expected) {
-			t.Fatalf("SetShutdown returned %+v, %v; expected %+v", result, err, expected)
+		requireNoError(t, err)
+		published.AnnouncedAt, published.Weights = cmp.Or(published.AnnouncedAt, result.Notice.AnnouncedAt), result.Notice.Weights
+		if result.Warnings != nil || !reflect.DeepEqual(result.Notice, &published) || published.AnnouncedAt.Before(start) || published.Weights["relay2.test"] == 0 {
+			t.Fatalf("SetShutdown returned %+v and %q; expected %+v, with a weight and the time of the first call", result.Notice, result.Warnings, published)
 		}
+		relays.Clock().Jump(time.Second)
 		relays.Restart(0)
 	}
-	if info, err := relays.API().GetInfo(t.Context(), "relay1.test"); err != nil || !reflect.DeepEqual(info.Shutdown, expected) || info.FreeAccounts != 0 {
+	if info, err := relays.API().GetInfo(t.Context(), "relay1.test"); err != nil || !reflect.DeepEqual(info.Shutdown, &published) || info.FreeAccounts != 0 {
 		t.Fatalf("info is %+v, %v; expected the notice and no free accounts", info, err)
 	}
 	newcomer := api.Credentials{Address: "newcomer@relay1.test", Password: logins[0].Password}

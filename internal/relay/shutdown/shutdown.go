@@ -137,8 +137,9 @@ func Load(reader store.Reader) (State, error) {
 		for range row.ReadCount() {
 			state.Notice.SuggestedRelays = append(state.Notice.SuggestedRelays, row.ReadString())
 		}
+		err = loadDistribution(reader, state.Notice)
 	}
-	return state, row.Finish()
+	return state, errors.Join(err, row.Finish())
 }
 
 // GetClosingDate returns the date of the notice, or zero if there is none.
@@ -183,6 +184,7 @@ func (s *Service) save(tx *store.Tx, state State) {
 func CopyNotice(source store.Reader, tx *store.Tx) error {
 	state, stateErr := Load(source)
 	tx.Set(store.NewKey(tableState), State{Notice: state.Notice}.encode())
+	saveDistribution(tx, state.Notice)
 	key, found, keyErr := source.Get(store.NewKey(tableSenderKey))
 	if found {
 		tx.Set(store.NewKey(tableSenderKey), key)
@@ -191,14 +193,24 @@ func CopyNotice(source store.Reader, tx *store.Tx) error {
 }
 
 // SetNotice publishes next, or withdraws the notice if next is nil, and starts
-// the mailing. Repeating the current notice changes nothing.
+// the mailing. Repeating the current notice changes only its weights. It sets next.AnnouncedAt.
 func (s *Service) SetNotice(ctx context.Context, next *api.ShutdownNotice) error {
 	return s.options.Store.Update(ctx, func(tx *store.Tx) error {
 		state, err := Load(tx)
-		if err == nil && !isSameNotice(state.Notice, next) {
-			s.save(tx, State{Notice: next, IsMailing: true})
+		if err != nil {
+			return err
 		}
-		return err
+		announcedAt := s.options.Clock.Now().UTC().Truncate(time.Second)
+		if !isSameNotice(state.Notice, next) {
+			s.save(tx, State{Notice: next, IsMailing: true})
+		} else if next != nil && !state.Notice.AnnouncedAt.IsZero() {
+			announcedAt = state.Notice.AnnouncedAt
+		}
+		if next != nil {
+			next.AnnouncedAt = announcedAt
+		}
+		saveDistribution(tx, next)
+		return nil
 	})
 }
 
