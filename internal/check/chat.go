@@ -142,8 +142,8 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 		if !current.online.cover(interval{period.start, min(stored, c.end)}) || stored == forever && !result.isViolated {
 			continue
 		}
-		if c.hasLeftDeadRelay(path.sender, period.start) && c.hasLeftDeadRelay(path.recipient, period.start) {
-			c.summary.MoverChat.AddInterval(period.start, period.end)
+		if sender, recipient := c.findMoveOffDeadRelays(path.sender, stored), c.findMoveOffDeadRelays(path.recipient, stored); sender != nil && recipient != nil {
+			c.summary.MoverChat.AddInterval(max(period.start, sender.at, recipient.at), period.end)
 		}
 		if path.addLatency(&c.summary.ChatLatency, &c.summary.HealthyChat, &c.summary.FaultyChat, period) &&
 			c.options.PeakStart <= period.start && period.start <= c.options.PeakEnd {
@@ -159,10 +159,15 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 	}
 }
 
-// hasLeftDeadRelay reports whether, at the given time, all initial relays of owner are
-// permanently removed and a change is saved.
-func (c *Checker) hasLeftDeadRelay(owner *user, at time.Duration) bool {
-	return len(owner.lists) > 1 && owner.lists[1].at <= at && len(c.listRemaining(owner.lists[0].relays, at)) == 0
+// findMoveOffDeadRelays returns the last list that owner has saved by the given time, after
+// all relays of the previous one were permanently removed, or nil.
+func (c *Checker) findMoveOffDeadRelays(owner *user, at time.Duration) *ownList {
+	for index := len(owner.lists) - 1; index > 0; index-- {
+		if list := owner.lists[index]; list.at <= at && len(c.listRemaining(owner.lists[index-1].relays, list.at)) == 0 {
+			return list
+		}
+	}
+	return nil
 }
 
 // checkStoredChat finds duplicates. A device rightly stores a message again that it lost in a restore.

@@ -100,6 +100,8 @@ type Options struct {
 	HasAllFetches bool
 	// PeakStart and PeakEnd delimit the messages of Summary.HealthyPeakChat.
 	PeakStart, PeakEnd time.Duration
+	// Regions has the region of each relay, by the digest of its domain.
+	Regions map[uint64]int
 	// Origin is subtracted from the times in the descriptions of violations.
 	Origin time.Duration
 	// NameUser returns a user's name in those descriptions. The default is "user INDEX".

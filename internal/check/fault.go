@@ -76,11 +76,16 @@ func (c *Checker) addFault(event history.Event) {
 	case flags&history.OutboundOnly != 0:
 		target := c.faults.edit(event.Mailbox)
 		target.outboundOutages = append(target.outboundOutages, period)
-	case event.List != 0:
-		for _, pair := range [][2]relay{{event.Mailbox, event.List}, {event.List, event.Mailbox}} {
-			target := c.faults.edit(pair[0])
-			setEntry(&target.partitions, pair[1], append(target.partitions[pair[1]], period))
+	case flags&history.OnRegion != 0:
+		for inside, region := range c.options.Regions {
+			for outside, other := range c.options.Regions {
+				if region == int(event.Count) && other != region {
+					c.faults.addPartition(inside, outside, period)
+				}
+			}
 		}
+	case event.List != 0:
+		c.faults.addPartition(event.Mailbox, event.List, period)
 	case event.Count != 0:
 		target := c.faults.edit(event.Mailbox)
 		setEntry(&target.nodeOutages, event.Count, append(target.nodeOutages[event.Count], period))
@@ -90,6 +95,13 @@ func (c *Checker) addFault(event history.Event) {
 	default:
 		target := c.faults.edit(event.Mailbox)
 		target.outages = append(target.outages, period)
+	}
+}
+
+func (f *faultIndex) addPartition(first, second relay, period interval) {
+	for _, pair := range [][2]relay{{first, second}, {second, first}} {
+		target := f.edit(pair[0])
+		setEntry(&target.partitions, pair[1], append(target.partitions[pair[1]], period))
 	}
 }
 

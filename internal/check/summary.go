@@ -143,7 +143,8 @@ type Summary struct {
 	HealthyChat          Histogram `json:"healthy_chat"`
 	FaultyChat           Histogram `json:"faulty_chat"`
 	HealthyPeakChat      Histogram `json:"healthy_peak_chat"`
-	// MoverChat covers the messages between two users who had both left a dead relay.
+	// MoverChat covers the messages between two users who have both left a dead relay. A latency
+	// counts from the later of the two moves, if the message was sent before that.
 	MoverChat Histogram `json:"mover_chat"`
 
 	// RecipientOrder and ChunkMembership test uploads against the contacts' activity.

@@ -47,6 +47,7 @@ const (
 
 var (
 	operationCount      = counter.New("record_operations", "Reads and writes of this relay's records.")
+	readCount           = counter.New("record_reads", "Reads of this relay's records, without those of GET.")
 	signatureCheckCount = counter.New("record_signature_checks", "Signatures of records that were verified.")
 )
 
@@ -172,7 +173,9 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 	hasWrites := false
 	operationCount.Add(len(operations))
 	for index, operation := range operations {
-		results[index].Error = s.checkOperation(voucher, operation)
+		if results[index].Error = s.checkOperation(voucher, operation); operation.Write == nil {
+			readCount.Add(1)
+		}
 		hasWrites = hasWrites || operation.Write != nil && results[index].Error == nil
 	}
 	// tx is nil if no operation writes.

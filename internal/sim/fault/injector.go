@@ -191,6 +191,12 @@ func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
 			event.Flags |= history.Restarts
 		}
 		isEffective, err = i.hitTarget(ctx, fault, chosen, &event)
+	case fault.Region > 0:
+		// Each host stalls the connections that its relays open, and those with the first relay export the event.
+		event.Count, event.Flags = uint32(fault.Region), event.Flags|history.OnRegion
+		if isEffective, err = i.impairLink(ctx, fault, &target{}); len(i.relays[fault.relay]) == 0 {
+			return err
+		}
 	case fault.Kind.TargetsRelay():
 		event.Mailbox = history.Digest(population.FormatRelayDomain(fault.relay))
 		targets := i.selectNodes(ctx, fault)

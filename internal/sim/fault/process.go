@@ -203,7 +203,7 @@ func (i *Injector) offsetClock(ctx context.Context, fault instance, chosen *targ
 }
 
 func (i *Injector) describeLinkFault(fault instance, chosen *target) localnet.LinkFault {
-	link := localnet.LinkFault{Name: chosen.name, StallTimeout: tcpTimeout}
+	link := localnet.LinkFault{Name: chosen.name, Region: fault.Region, StallTimeout: tcpTimeout}
 	if fault.From > 0 {
 		link.PeerRelay = population.FormatRelayDomain(fault.From)
 	}

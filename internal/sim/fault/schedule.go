@@ -58,6 +58,8 @@ func drawRelays(settings *scenario.Scenario, fault scenario.Fault, random *rand.
 	switch {
 	case fault.Kind.IsPermanent():
 		return fault.Relays
+	case fault.Region > 0:
+		return []int{fault.Region} // The first relay of the region stands for all.
 	case fault.Kind.TargetsClient():
 		return make([]int, fault.Targets)
 	case !fault.Kind.TargetsRelay():
@@ -76,7 +78,7 @@ func drawRelays(settings *scenario.Scenario, fault scenario.Fault, random *rand.
 }
 
 func (i instance) needsLink() bool {
-	return slices.Contains([]scenario.Failure{
+	return i.Region == 0 && slices.Contains([]scenario.Failure{
 		scenario.Partition, scenario.OneWayPartition, scenario.LostReplies, scenario.Latency, scenario.GoneSilent,
 	}, i.failure)
 }

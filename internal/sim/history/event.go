@@ -159,6 +159,8 @@ const (
 	InFinalPhase
 	// NeverUndone marks a fault that lasts for the rest of the run, but removes no relay.
 	NeverUndone
+	// OnRegion marks a partition between the relays of the region Count and all others.
+	OnRegion
 )
 
 // Event is one observation. Fields that a Kind does not use stay zero and take

@@ -21,6 +21,8 @@ type LinkFault struct {
 	Name string
 	// PeerRelay, if set, limits the fault to the connections that Name opens to that domain.
 	PeerRelay string
+	// Region, if set instead of Name, stalls the connections between that region and the others.
+	Region int
 	// StallsOutput and StallsInput hold back the bytes that the process sends,
 	// and those sent to it. They arrive when the fault ends, as after a partition.
 	StallsOutput, StallsInput bool
@@ -43,17 +45,17 @@ const allDestinations = "*"
 // connections pass through a proxy, where a LinkFault can reach them. Call it
 // after SetClock, and not concurrently.
 func (n *Network) CreateView(source string) (networkFile string, err error) {
-	return n.createView(source, network.Services(), true)
+	return n.createView(source, 0, network.Services(), true)
 }
 
 // ExposeToLinkFaults gives the node's outgoing connections a view of their own.
 // Call it after SetClock and before Network.Start.
 func (n *Node) ExposeToLinkFaults() (err error) {
-	n.networkFile, err = n.network.createView(n.name, []network.Service{network.SMTP, network.HTTPS}, false)
+	n.networkFile, err = n.network.createView(n.name, n.network.options.Regions.ByDomain[n.entry.Domain], []network.Service{network.SMTP, network.HTTPS}, false)
 	return err
 }
 
-func (n *Network) createView(source string, services []network.Service, isDevice bool) (string, error) {
+func (n *Network) createView(source string, region int, services []network.Service, isDevice bool) (string, error) {
 	if err := n.startProxies(1); err != nil {
 		return "", err
 	}
@@ -68,10 +70,10 @@ func (n *Network) createView(source string, services []network.Service, isDevice
 			entry = destination.ports.describeProxiedNode(entry.Domain)
 		}
 		for _, service := range services {
-			request.Routes = append(request.Routes, route{
+			request.Routes = append(request.Routes, n.setRegions(route{
 				Listen: formatLoopback(0), Target: net.JoinHostPort(entry.Host, strconv.Itoa(entry.Port(service))),
 				Source: source, Destination: destination.name, Relay: entry.Domain, IsUncounted: isDevice || isRemote, HasNoRoundTrip: isRemote,
-			})
+			}, region))
 		}
 	}
 	var siblings []*Node
@@ -185,9 +187,10 @@ func (t *linkTable) apply(served route, isReply bool) error {
 	t.mutex.RUnlock()
 	for _, link := range links {
 		switch {
-		case link.Name != sender && link.Name != receiver, link.PeerRelay != "" && (link.Name != served.Source || link.PeerRelay != served.Relay):
+		case link.Region != 0 && !slices.Contains(served.Regions[:], link.Region),
+			link.Region == 0 && link.Name != sender && link.Name != receiver, link.PeerRelay != "" && (link.Name != served.Source || link.PeerRelay != served.Relay):
 			continue
-		case link.Name == sender && link.StallsOutput || link.Name == receiver && link.StallsInput:
+		case link.Region != 0 || link.Name == sender && link.StallsOutput || link.Name == receiver && link.StallsInput:
 			link.effectCount.Add(1)
 			select {
 			case <-link.removed:

@@ -68,6 +68,8 @@ type Options struct {
 	Seed func(context.Context, server.Config) error
 	// Cluster, if it has hosts, makes this network one host's part of a larger one.
 	Cluster Cluster
+	// Regions delay the connections between relays.
+	Regions Regions
 	// IsResumed means that Directory holds the relays of an earlier Create with the
 	// same options, which keep their configuration and data.
 	IsResumed bool
@@ -309,7 +311,7 @@ func (n *Network) Start(ctx context.Context) error {
 	if err := n.startProxies(0); err != nil {
 		return err
 	}
-	if err := n.startDeviceProxies(); err != nil {
+	if err := errors.Join(n.startDeviceProxies(), n.createRegionViews()); err != nil {
 		return err
 	}
 	if err := n.writeNetworkFiles(); err != nil {

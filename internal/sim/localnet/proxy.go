@@ -31,6 +31,9 @@ type route struct {
 	HasNoRoundTrip bool
 	// IsUncounted excludes the route from the federation bytes.
 	IsUncounted bool
+	// Regions has those of Source and Destination, if they differ. Path connects them.
+	Regions [2]int
+	Path    RegionPath
 }
 
 type proxyRequest struct {
@@ -133,6 +136,7 @@ func (p *proxy) forward(source *net.TCPConn, served route) {
 func (p *proxy) copyStream(destination, source *net.TCPConn, served route, isReply bool) {
 	raw, err := source.SyscallConn()
 	var line *delayLine
+	path := pathState{RegionPath: served.Path}
 	for err == nil {
 		var buffer *[proxyBufferSize]byte
 		var length int
@@ -144,7 +148,7 @@ func (p *proxy) copyStream(destination, source *net.TCPConn, served route, isRep
 			if !served.IsUncounted {
 				p.forwardedBytes.Add(int64(length))
 			}
-			delay := p.links.getPropagationDelay(served)
+			delay := p.links.getPropagationDelay(served) + path.computeDelay(length, time.Now())
 			if delay > 0 && line == nil {
 				line = startDelayLine(destination)
 			}

@@ -70,9 +70,10 @@ func (p *Population) appendMoverPairMessage(messages []Message, sender, recipien
 	if len(changes) == 0 || !p.canChat(sender, recipient) {
 		return messages
 	}
+	last := changes[len(changes)-1]
 	return append(messages, Message{
-		At: chat.MoverPairWriteAt.Duration, Sender: sender, Recipient: recipient,
-		Sequence: sequenceMoverPair, Device: changes[len(changes)-1].Device,
+		At: cmp.Or(chat.MoverPairWriteAt.Duration, last.At+chat.MoverPairWriteAfter.Duration), Sender: sender, Recipient: recipient,
+		Sequence: sequenceMoverPair, Device: last.Device,
 	})
 }
 

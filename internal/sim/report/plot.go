@@ -261,6 +261,7 @@ func buildPlots(course *timeline.Timeline) []plot {
 		axis.buildLinePlot("Chat latency in seconds, by send time", true, meanLatency, maxLatency),
 		axis.buildLinePlot("Queued deliveries on the busiest relays", true, backlogs...),
 		axis.buildLinePlot("Cores used by the busiest relays", false, cores...),
+		axis.buildLinePlot("Record reads per second", true, newLine("all relays", course.RecordReads, 1/axis.intervalSeconds)),
 		axis.buildFaultPlot(),
 	}, func(figure plot) bool { return len(figure.Lines)+len(figure.Bars) == 0 })
 }

@@ -107,6 +107,7 @@ func (r *Report) buildMainTables() []table {
 	costs.addRow("measured window", fmt.Sprintf("%.1f s", r.WindowSeconds))
 	costs.addRow("sustained deliveries per second", fmt.Sprintf("%.0f", r.SustainedDeliveriesPerSecond))
 	costs.addRow("peak cores of the busiest relay", r.RelayPeakCores)
+	costs.addRow("record reads per second", r.RecordReads)
 	costs.addRow("relay CPU", fmt.Sprintf("%.1f s", r.RelayCPUSeconds))
 	costs.addRow("deliveries per relay CPU-second", r.DeliveriesPerRelayCPUSecond)
 	costs.addRow("federation bytes per delivery", r.FederationBytesPerDelivery)

@@ -72,8 +72,10 @@ type Report struct {
 	HealthyChatLatency     Latency `json:"healthy_chat_latency_seconds"`
 	FaultyChatLatency      Latency `json:"faulty_chat_latency_seconds"`
 	HealthyPeakChatLatency Latency `json:"healthy_peak_chat_latency_seconds"`
-	// MoverChatLatency is between two users who had both left a dead relay.
+	// MoverChatLatency is between two users who have both left a dead relay, from the send or the later move.
 	MoverChatLatency Latency `json:"mover_chat_latency_seconds"`
+	// RecordReads summarizes Timeline.RecordReads.
+	RecordReads timeline.RecordReadSummary `json:"record_reads"`
 
 	Timeline timeline.Timeline `json:"timeline"`
 
@@ -234,7 +236,7 @@ func (r *Report) setResults(total *check.Summary, reportedShare float64) {
 	r.HealthySaveToApplied, r.FaultySaveToApplied = summarizeLatency(&total.HealthySaveToApplied), summarizeLatency(&total.FaultySaveToApplied)
 	r.HealthyChatLatency, r.FaultyChatLatency = summarizeLatency(&total.HealthyChat), summarizeLatency(&total.FaultyChat)
 	r.HealthyPeakChatLatency = summarizeLatency(&total.HealthyPeakChat)
-	r.MoverChatLatency = summarizeLatency(&total.MoverChat)
+	r.MoverChatLatency, r.RecordReads = summarizeLatency(&total.MoverChat), r.Timeline.SummarizeRecordReads()
 	r.Passed = r.Err() == nil
 }
 

@@ -20,6 +20,10 @@ func listNotes(settings *scenario.Scenario) []string {
 	if settings.NeedsMachine() {
 		notes = append(notes, "A process that a disk or clock fault can hit runs on a simulated disk, which skips the fsync system call.")
 	}
+	if network := settings.Network; network.Regions > 1 {
+		notes = append(notes, fmt.Sprintf("Proxies emulated %d regions, with round trips of %v and the delays and TCP rates of %.4g%% packet loss between their relays.",
+			network.Regions, network.RegionRoundTrips, 100*network.RegionLoss))
+	}
 	if settings.TimeScale != 1 {
 		notes = append(notes, "Time was scaled, so the latencies and rates are not performance figures.")
 	}

@@ -19,9 +19,13 @@ const realTimeout = 5 * time.Second
 // checkHistory judges this host's users, with the events that the other hosts export.
 func (r *runner) checkHistory(ctx context.Context) error {
 	periods, userHosts := r.getPeriods(), peer.ListUserHosts(r.options.Hosts)
+	regions := map[uint64]int{}
+	for domain, region := range r.describeRegions().ByDomain {
+		regions[history.Digest(domain)] = region
+	}
 	// A shortened hold shortens the burst window in proportion: 10 minutes to 12.
 	checker := check.New(plan{r.users, r.settings}, check.Options{
-		Hold: r.getHold(), BurstWindow: r.getHold() * 10 / 12, PeakStart: periods.PeakStart, PeakEnd: periods.PeakEnd,
+		Hold: r.getHold(), BurstWindow: r.getHold() * 10 / 12, PeakStart: periods.PeakStart, PeakEnd: periods.PeakEnd, Regions: regions,
 		HasFinalPhase: r.settings.Scenario.Audit.FinalPhase.Duration > 0,
 		TimeoutSkew:   time.Duration((r.settings.Scenario.TimeScale - 1) * float64(realTimeout)),
 	})

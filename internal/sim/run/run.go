@@ -326,6 +326,7 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 		Executable: r.options.Executable,
 		Cluster:    localnet.Cluster{Hosts: r.options.Hosts, Index: r.options.HostIndex, ShareJoinFiles: r.shareJoinFiles},
 		IsResumed:  r.options.IsResumed,
+		Regions:    r.describeRegions(),
 		Authority:  authority,
 		DKIMKeyPEM: seed.DKIMKeyPEM,
 		Configure: func(config *server.Config) {

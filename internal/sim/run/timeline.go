@@ -53,9 +53,12 @@ func (r *runner) startSampling(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	result := make(chan []timeline.Relay)
 	go func() { result <- r.sampleRelays(ctx, course) }()
+	reads := make(chan timeline.Series)
+	go func() { reads <- r.sampleRecordReads(ctx, course) }()
 	return func() {
 		cancel()
 		course.AddRelays(<-result...)
+		course.RecordReads = <-reads
 		r.result.Timeline = course
 	}
 }

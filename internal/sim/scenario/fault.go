@@ -117,6 +117,8 @@ type Fault struct {
 	Node    NodeRole `toml:"node"`
 	// From, if positive, limits a relay_partition to the traffic with that relay.
 	From int `toml:"from"`
+	// Region, if positive, makes a relay_partition separate the relays of that region from all others.
+	Region int `toml:"region"`
 
 	// IsOptional lets the run pass if none of the faults takes effect, for those that depend on chance.
 	IsOptional bool `toml:"optional"`
@@ -213,6 +215,9 @@ func (s *Scenario) validateFault(v *validator, index int) {
 
 	requireRange(v, key+".from", fault.From, 0, s.Relays.Count)
 	v.require(fault.From == 0 || fault.Kind == relayPrefix+FaultKind(Partition) && fault.Node == "", "%s.from needs the kind relay_partition and no node", key)
+	requireRange(v, key+".region", fault.Region, 0, s.Network.Regions)
+	v.require(fault.Region == 0 || fault.Kind == relayPrefix+FaultKind(Partition) && fault.Node == "" && fault.From == 0 && len(fault.Relays) == 0,
+		"%s.region needs the kind relay_partition, and no node, from or relays", key)
 
 	requireKey := func(isSet bool, name string) {
 		v.require(isSet, "%s.%s is missing, which %s needs", key, name, fault.Kind)

@@ -63,6 +63,12 @@ type Network struct {
 	RoundTrip Duration `toml:"round_trip"`
 	// UsersPerAddress share one IP address, to which the relays' limits per client apply.
 	UsersPerAddress int `toml:"users_per_address"`
+	// Regions, if positive, is the number of regions, in which the relays take turns.
+	Regions int `toml:"regions"`
+	// RegionRoundTrips replace RoundTrip between the regions 1 and 2, 1 and 3, 2 and 3, 1 and 4, and so on.
+	RegionRoundTrips []Duration `toml:"region_round_trips"`
+	// RegionLoss is the share of the packets between regions that is lost.
+	RegionLoss float64 `toml:"region_loss"`
 }
 
 // IsReplicated reports whether a relay runs as three nodes.
@@ -232,6 +238,8 @@ type Chat struct {
 	// in which the first writes to the second at MoverPairWriteAt.
 	MoverPairShare   float64  `toml:"mover_pair_share"`
 	MoverPairWriteAt Duration `toml:"mover_pair_write_at"`
+	// MoverPairWriteAfter replaces MoverPairWriteAt with a delay after the sender's last change.
+	MoverPairWriteAfter Duration `toml:"mover_pair_write_after"`
 }
 
 // Audit describes the inspection of offline users' mailboxes after the run.
@@ -291,7 +299,7 @@ func (s *Scenario) GetEnd() time.Duration {
 		end = max(end, fault.GetEnd())
 	}
 	for _, wave := range s.Waves {
-		end = max(end, wave.GetEnd()+wave.StayOnline.Duration, wave.StopAt.Duration, wave.NoticeAt.Duration)
+		end = max(end, wave.GetEnd()+max(wave.StayOnline.Duration, s.Chat.MoverPairWriteAfter.Duration), wave.StopAt.Duration, wave.NoticeAt.Duration)
 	}
 	return end
 }

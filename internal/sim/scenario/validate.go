@@ -103,6 +103,7 @@ func (s *Scenario) validate() error {
 	requireRange(v, "relays.chat_quota_bytes", s.Relays.ChatQuotaBytes, 0, maxQuotaBytes)
 	requireRange(v, "relays.update_quota_bytes", s.Relays.UpdateQuotaBytes, 0, maxQuotaBytes)
 
+	s.validateRegions(v)
 	s.validateContacts(v)
 	s.validateChat(v)
 	for index := range s.Faults {
@@ -159,8 +160,9 @@ func (s *Scenario) validateChat(v *validator) {
 	}
 	v.requireShare("chat.mover_pair_share", chat.MoverPairShare)
 	v.requireDuration("chat.mover_pair_write_at", chat.MoverPairWriteAt)
-	v.require(chat.MoverPairShare == 0 || chat.MoverPairWriteAt.Duration > 0,
-		"chat.mover_pair_share is set, but chat.mover_pair_write_at is not")
+	v.requireDuration("chat.mover_pair_write_after", chat.MoverPairWriteAfter)
+	v.require(chat.MoverPairShare == 0 || (chat.MoverPairWriteAt.Duration > 0) != (chat.MoverPairWriteAfter.Duration > 0),
+		"chat.mover_pair_share needs either chat.mover_pair_write_at or chat.mover_pair_write_after")
 	v.require(chat.LateWriterShare == 0 || chat.LateWriteAt.Duration > 0,
 		"chat.late_writer_share is set, but chat.late_write_at is not")
 }

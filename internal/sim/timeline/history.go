@@ -29,6 +29,8 @@ func (t *Timeline) AddHistory(directory string, periods Periods) error {
 			if earlier, found := arrivals[pair]; event.Flags&(history.Injected|history.Unreadable) == 0 && (!found || arrival < earlier) {
 				arrivals[pair] = arrival
 			}
+		case history.ChangeSaved:
+			t.LastChange = max(t.LastChange, event.At)
 		case history.ChatStored:
 			if periods.IsOnline(int(event.User)) && event.Peer != event.User {
 				t.addChat(event.Reference, event.At, periods)
@@ -65,6 +67,8 @@ func (t *Timeline) describeFault(event history.Event, periods Periods) Fault {
 	switch {
 	case event.Flags&history.OnClient != 0:
 		fault.Target = fmt.Sprint("client process ", event.Peer)
+	case event.Flags&history.OnRegion != 0:
+		fault.Target = fmt.Sprint("region ", event.Count)
 	case event.List != 0:
 		fault.Target += " from " + periods.Domains[event.List]
 	case event.Count != 0:

@@ -42,6 +42,9 @@ type Timeline struct {
 	// while announcements are released.
 	QuietChat check.Histogram `json:"quiet_chat"`
 	PeakChat  check.Histogram `json:"peak_chat"`
+	// RecordReads counts the reads of all record stores. LastChange is when the last change of a list was saved.
+	RecordReads Series        `json:"record_reads,omitempty"`
+	LastChange  time.Duration `json:"last_change_nanoseconds,omitempty"`
 	// Relays are the relay processes with the highest peak of CPU use.
 	Relays []Relay `json:"relays"`
 	Faults []Fault `json:"faults"`
@@ -142,6 +145,7 @@ func (t *Timeline) Merge(other *Timeline) {
 	t.IntervalSeconds, t.Jumps = max(t.IntervalSeconds, other.IntervalSeconds), other.Jumps
 	for target, source := range map[*Series]Series{
 		&t.ContactsReached: other.ContactsReached, &t.ChatCount: other.ChatCount, &t.ChatTotalMilliseconds: other.ChatTotalMilliseconds,
+		&t.RecordReads: other.RecordReads,
 	} {
 		for index, value := range source {
 			target.Add(index, value)
@@ -150,6 +154,7 @@ func (t *Timeline) Merge(other *Timeline) {
 	for index, value := range other.ChatMaxMilliseconds {
 		t.ChatMaxMilliseconds.Raise(index, value)
 	}
+	t.LastChange = max(t.LastChange, other.LastChange)
 	t.QuietChat.Merge(other.QuietChat)
 	t.PeakChat.Merge(other.PeakChat)
 	t.AddRelays(other.Relays...)
