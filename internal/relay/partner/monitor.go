@@ -54,12 +54,14 @@ type Options struct {
 type Monitor struct {
 	options     Options
 	enrollments *ratelimit.Limiter[string]
-	// openedAt starts the first interval, which excludes the time in which no Monitor ran.
-	openedAt reading
 
 	// mutex is held from the computation of a change until its commit.
 	mutex sync.Mutex
 	rows  map[string]row
+	// lastRound is the start of the last round, or else the time of Open, so the time in which
+	// no Monitor ran is in no interval. wasConnected means that a relay answered in that round.
+	lastRound    reading
+	wasConnected bool
 	// enrolledAt has the last enrollment of each relay since the last round.
 	enrolledAt map[string]time.Time
 }
@@ -67,7 +69,7 @@ type Monitor struct {
 // Open loads the stored outages, which Run then maintains.
 func Open(ctx context.Context, options Options) (*Monitor, error) {
 	m := &Monitor{
-		options: options, openedAt: readClock(options.Clock), enrolledAt: map[string]time.Time{},
+		options: options, lastRound: readClock(options.Clock), enrolledAt: map[string]time.Time{},
 		enrollments: ratelimit.New[string](options.Clock, enrollmentsPerHour, time.Hour),
 	}
 	err := options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
@@ -82,6 +84,10 @@ func (m *Monitor) GetOutage(domain string) (api.OutageReport, bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	stored := m.rows[domain]
+	// The outage grows between rounds too, so that all devices compute the same start from it.
+	if stored.silence > 0 && m.wasConnected {
+		stored.silence += readClock(m.options.Clock).measureObserved(m.lastRound, m.options.Clock.Scale())
+	}
 	// The relay may have run for up to one interval after its last answer.
 	report := api.OutageReport{Duration: api.Duration(max(stored.silence-ProbeInterval, 0)), ClosingDate: stored.closingDate}
 	return report, stored.isEnrolled || m.isNamed(domain)
@@ -96,12 +102,12 @@ func (m *Monitor) Run(ctx context.Context) error {
 	for _, domain := range m.options.Partners {
 		enrollments.Go(func() { m.maintainEnrollment(ctx, domain) })
 	}
-	for previous := m.openedAt; ; {
+	for {
 		start := readClock(m.options.Clock)
-		if err := m.runRound(ctx, start.time, start.measureObserved(previous, m.options.Clock.Scale())); err != nil && ctx.Err() == nil {
+		if err := m.runRound(ctx, start); err != nil && ctx.Err() == nil {
 			m.options.Logger.Error("cannot store the outages of partner relays", "error", err)
 		}
-		if previous = start; m.options.Clock.WaitUntil(ctx, start.time.Add(ProbeInterval), nil) != nil {
+		if m.options.Clock.WaitUntil(ctx, start.time.Add(ProbeInterval), nil) != nil {
 			return nil
 		}
 	}
@@ -119,31 +125,30 @@ func (r reading) measureObserved(previous reading, scale float64) time.Duration 
 	return r.time.Sub(previous.time) - max(elapsed-2*ProbeInterval, 0)
 }
 
-// runRound probes each observed relay. It adds observed, the time between the last round and
-// start, to the silence of those that fail, unless this relay's own network has failed.
-func (m *Monitor) runRound(ctx context.Context, start time.Time, observed time.Duration) error {
+// runRound probes each observed relay. It adds the time between the last round and
+// start to the silence of those that fail, unless this relay's own network has failed.
+func (m *Monitor) runRound(ctx context.Context, start reading) error {
 	m.mutex.Lock()
 	domains := slices.AppendSeq(slices.Clone(m.options.Partners), maps.Keys(m.rows))
 	m.mutex.Unlock()
 	domains = slices.Compact(slices.Sorted(slices.Values(domains)))
 	answers := m.probeRelays(ctx, domains)
-	if len(domains) > 0 && len(answers) == 0 && !m.isConnected(ctx, domains) {
-		observed = 0
-	}
+	isConnected := len(answers) > 0 || len(domains) > 0 && m.isConnected(ctx, domains)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	changed := map[string]row{}
+	observed, changed := start.measureObserved(m.lastRound, m.options.Clock.Scale()), map[string]row{}
+	m.lastRound, m.wasConnected = start, isConnected
 	for _, domain := range domains {
 		current, increment := m.rows[domain], observed
 		if enrolledAt, hasEnrolled := m.enrolledAt[domain]; hasEnrolled {
-			increment = min(increment, start.Sub(enrolledAt))
+			increment = min(increment, start.time.Sub(enrolledAt))
 		}
 		if info, hasAnswered := answers[domain]; hasAnswered {
 			current = m.buildAnsweredRow(info)
-		} else {
+		} else if isConnected {
 			current.silence += max(increment, 0)
 		}
 		if !m.isNamed(domain) && (!current.isEnrolled || current.silence > maxSilence) {
@@ -151,7 +156,7 @@ func (m *Monitor) runRound(ctx context.Context, start time.Time, observed time.D
 		}
 		changed[domain] = current
 	}
-	maps.DeleteFunc(m.enrolledAt, func(_ string, enrolledAt time.Time) bool { return enrolledAt.Before(start) })
+	maps.DeleteFunc(m.enrolledAt, func(_ string, enrolledAt time.Time) bool { return enrolledAt.Before(start.time) })
 	return m.commitRows(ctx, changed)
 }
 

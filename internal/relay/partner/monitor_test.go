@@ -112,9 +112,10 @@ func (f *fixture) enroll(domain string, partners ...string) bool {
 	return f.monitor.ServePeer(f.t.Context(), peer.Request{Sender: domain}).Status == peer.StatusOK
 }
 
+// requireOutage ignores the minute since the last round.
 func (f *fixture) requireOutage(expected time.Duration) {
 	f.t.Helper()
-	if report, isObserved := f.monitor.GetOutage(subjectDomain); !isObserved || time.Duration(report.Duration) != expected {
+	if report, isObserved := f.monitor.GetOutage(subjectDomain); !isObserved || time.Duration(report.Duration).Truncate(2*time.Minute) != expected {
 		f.t.Fatalf("outage is %v and isObserved is %t, expected %v and true", time.Duration(report.Duration), isObserved, expected)
 	}
 }
@@ -132,6 +133,8 @@ func TestOutageIsContinuous(t *testing.T) {
 		f.stopRelay(subjectDomain)
 		time.Sleep(day)
 		f.requireOutage(day - ProbeInterval)
+		time.Sleep(ProbeInterval / 2)
+		f.requireOutage(day - ProbeInterval/2)
 	})
 }
 
