@@ -157,13 +157,13 @@ func TestLookupsContinueWhileTheNextChangeIsHeld(t *testing.T) {
 		t.Fatal("the contact was not looked up during the hold of the second change")
 	}
 
-	// The first change is due, so it does not wait for the hold of the second.
+	// The held version gets the new address, and the first is never sent there.
 	f.Clock().Jump(5*time.Minute + 15*time.Second)
 	mover.requireSync()
 	f.Clock().Jump(10 * time.Minute)
 	contact.refusePath(api.PathRecordExchange)
 	f.syncUntil("the contact has the update", []*recordingDevice{contact}, func() bool { return contact.knowsAddressesOf(mover) })
-	contact.requireList(mover, second, 2)
+	contact.requireList(mover, second, 1)
 }
 
 func TestRetiredLocatorHidesTheNewAddress(t *testing.T) {

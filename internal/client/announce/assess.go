@@ -237,7 +237,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 		view := ContactView{Fingerprint: contact.Fingerprint, Addresses: contact.Addresses, IsRedirected: e.Redirected[contact.Fingerprint]}
 		view.IsRepaired = slices.ContainsFunc(contact.current, func(target Target) bool { return target.Counter > 0 })
 		if contact.isTracked {
-			result.addDecision(contact, domains)
+			result.addDecision(a.State, contact, domains)
 		}
 		if targets := e.assessContact(result, &view, contact, all, now); len(targets) > 0 {
 			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded, e.findHeldFormerAddresses(contact, all)})

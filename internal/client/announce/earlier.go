@@ -49,6 +49,10 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 	if index < 0 || e.HoldEnd.Sub(now) <= timers.minHold() {
 		return redirect, false
 	}
+	// After `move --now`, the further hold may end as early as the first would have. One update then serves both.
+	if !e.HoldEnd.After(versions[index].State.GetLatestListTime().Add(timers.Hold + timers.FailoverGrace)) {
+		return redirect, false
+	}
 	if redirect.Account = (&Account{State: versions[index].State, Progress: a.Progress}); redirect.Account.ComputeKeyEpoch() != a.ComputeKeyEpoch() {
 		return EarlierRedirect{}, false
 	}

@@ -300,14 +300,17 @@ func (e *Evidence) ListQuestions(assessment *Assessment, key account.DeliveryKey
 }
 
 // addDecision collects what the decision about a tracked contact needs of the device.
-func (s *Assessment) addDecision(contact *taggedContact, domains map[string]bool) {
+func (s *Assessment) addDecision(state *account.State, contact *taggedContact, domains map[string]bool) {
 	decision := contact.decision
 	if !decision.IsOpen() {
 		return
 	}
 	s.ReviewAt = clock.Earliest(s.ReviewAt, decision.ReviewAt)
 	for _, location := range decision.ListLocations() {
-		domains[location.Domain()] = true
+		// A probe by the new relay would show a hidden one where the user has gone.
+		if contact.isListed(location) || !state.IsHiddenFrom(location) {
+			domains[location.Domain()] = true
+		}
 	}
 	if decision.State != ledger.StateDelivered || decision.NeedsQuery {
 		for _, target := range contact.current {

@@ -3,6 +3,7 @@ package announce
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -143,5 +144,19 @@ func BenchmarkPassOf5000Contacts(b *testing.B) {
 	for b.Loop() {
 		_, _, byteCount := m.runPass(b, nil)
 		b.ReportMetric(float64(byteCount), "state_bytes")
+	}
+}
+
+// The new relay would probe that domain, which shows where the user has gone.
+func TestFormerAddressOnAHiddenRelayIsNotWatched(t *testing.T) {
+	for isHidden, expected := range map[bool][]string{false: {"old.test", "other.test"}, true: {"other.test"}} {
+		m := newTrackedMove(t, 1)
+		m.account.State.Changes[1].Unforwarded = isHidden
+		contact := &m.contacts[0]
+		contact.Addresses, contact.FormerAddresses = []address.Address{"user@other.test"}, []address.Address{"user@old.test"}
+		m.evidence.Delivered = release.TagSet{failoverTagger.ComputeTag(contact.Fingerprint, "user@old.test")}
+		if assessment, _, _ := m.runPass(t, nil); !slices.Equal(assessment.Domains, expected) {
+			t.Errorf("hidden = %t: the domains are %v, expected %v", isHidden, assessment.Domains, expected)
+		}
 	}
 }

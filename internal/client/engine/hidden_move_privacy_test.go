@@ -249,11 +249,27 @@ func testTwoHiddenMoves(t *testing.T, hasSibling bool) {
 
 // The new relay would contact it, which shows where the user has gone.
 func TestNewRelayIsNotAskedAboutAHiddenRelayWithoutContacts(t *testing.T) {
+	t.Parallel()
+	t.Run("contact on another relay", func(t *testing.T) { testQueriedDomainsAfterAHiddenMove(t, false) })
+	t.Run("contact has left the hidden relay", func(t *testing.T) { testQueriedDomainsAfterAHiddenMove(t, true) })
+}
+
+func testQueriedDomainsAfterAHiddenMove(t *testing.T, hasContactMoved bool) {
 	a := startPrivacyAudit(t)
-	mover := a.addUser(0)
-	contact := a.addUser(1, mover)
-	a.addDevice(mover.linkSibling())
+	mover, contactRelayIndex := a.addUser(0), 1
+	if hasContactMoved {
+		contactRelayIndex = 0
+	}
+	contact := a.addUser(contactRelayIndex, mover)
+	phone := a.addDevice(mover.linkSibling())
 	mover.sendDraft(chat.Draft{Contact: contact.Fingerprint(), Text: "1"})
+	if hasContactMoved {
+		// No forward brings the message to the new address, so both devices keep the former one as its location.
+		syncInTurn(phone)
+		a.hideMove(contact, 1, move.Options{NoForward: true})
+		mover.importDevice(contact)
+		phone.importDevice(contact)
+	}
 	former := a.hideMove(mover, 2, move.Options{NoForward: true})
 	a.syncAll()
 	a.relays.Clock().Jump(16 * 24 * time.Hour) // The rechecks are due.

@@ -58,9 +58,10 @@ func (d *decider) applyAnswers() {
 
 // wasFetchedBeforeMove reports whether the recipient has left a relay that still runs, long after it took the delivery. They were
 // online to move, and so have fetched it. That decides only if no index of fetched IDs can have moved with them.
+// The margin must also have passed on the device's own clock, so a list that is dated too late closes nothing by itself.
 func (d *decider) wasFetchedBeforeMove() bool {
 	former, isListed := d.findListed(d.Receipt.Address)
-	if former.Address == "" || isListed || !d.CheckedAt.Add(moveMargin).Before(d.input.ListedAt) {
+	if former.Address == "" || isListed || !d.CheckedAt.Add(moveMargin).Before(d.input.ListedAt) || !d.CheckedAt.Add(moveMargin).Before(d.input.Now) {
 		return false
 	}
 	if d.Receipt.IsHandover() {

@@ -214,6 +214,14 @@ func TestDecide(t *testing.T) {
 			s.advanceClock(ForwardDelay)
 			s.applyAnswers(absent)
 		}, sentToNewAddress},
+		{"a list from a fast clock closes no recent handover", func(s *scenario) {
+			s.handOverDelivery()
+			s.moveRecipientAfter(time.Hour, false)
+			s.input.ListedAt = s.input.ListedAt.Add(3 * day)
+			s.applyAnswers(absent)
+			s.advanceClock(ForwardDelay)
+			s.applyAnswers(absent)
+		}, sentToNewAddress},
 		{"a move without fetched IDs closes an earlier receipt", func(s *scenario) {
 			s.storeDelivery()
 			s.moveRecipientAfter(2*day, false)

@@ -120,7 +120,7 @@ func (r *reviewer) addQuestions(next *inquiry, message store.Message, delivery s
 	next.asked[delivery.DeliveryKey] = askedDelivery{delivery.Query.At, make(ledger.Answers)}
 	for _, location := range delivery.ListLocations() {
 		// A probe by the new relay would show a hidden one where the user has gone.
-		if delivery.Contact != store.Siblings || !r.account.State.IsHiddenFrom(location) {
+		if !r.account.State.IsHiddenFrom(location) {
 			next.Domains = append(next.Domains, location.Domain())
 		}
 	}

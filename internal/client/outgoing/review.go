@@ -116,6 +116,9 @@ func (r *reviewer) decideDeliveries(message store.Message, deliveries []store.De
 		}
 		input := r.input
 		input.Key, input.Addresses, input.ListedAt, input.Answers = known.key, known.addresses, known.listedAt, r.answers[delivery.DeliveryKey]
+		if r.account.State.IsHiddenFrom(delivery.Receipt.Address) {
+			input.ListedAt = time.Time{} // The state of that domain is not kept up to date.
+		}
 		// allowed is in the order of deliveries.
 		isAllowed := len(allowed) > 0 && allowed[0] == delivery.Contact
 		if input.IsExcluded = !isAllowed || known.isBlocked; isAllowed {
