@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -294,20 +295,37 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	if err != nil {
 		return row, err
 	}
-	if err := c.recordWriting(tx, row, recipients, incoming.ArrivedAt); err != nil || c.Hooks.AdoptMessage == nil {
+	if err := c.recordWriting(tx, row, recipients, incoming.ArrivedAt); err != nil {
 		return row, err
 	}
 	firstAddresses, err := c.readFirstAddresses(tx, row, received.To, view)
-	if err != nil {
-		return row, err
-	}
-	for _, recipient := range unsent {
-		if err := tx.PutDelivery(store.Delivery{DeliveryKey: store.DeliveryKey{Message: row.ID, Contact: recipient}, Delivery: ledger.Delivery{IsUnsent: true}}); err != nil {
-			return row, err
+	omitted := c.readOmitted(received.Message)
+	for _, recipient := range recipients {
+		if err != nil || recipient == c.Fingerprint() {
+			continue
 		}
+		var targets []profile.Address
+		if !slices.Contains(unsent, recipient) {
+			targets, err = listAssumedTargets(tx, recipient, firstAddresses[recipient])
+		}
+		targets = slices.DeleteFunc(targets, func(to profile.Address) bool { return slices.Contains(omitted, to) })
+		delivery := ledger.AdoptSubmission(targets, row.From, c.Clock.Now())
+		if received.Headers[HeaderDeliveryIDs] == "" && len(targets) > 0 {
+			delivery.RecordHandover(targets[0], c.Clock.Now()) // No relay can be asked about it.
+		}
+		err = cmp.Or(err, tx.PutDelivery(store.Delivery{DeliveryKey: store.DeliveryKey{Message: row.ID, Contact: recipient}, Delivery: delivery}))
 	}
-	recipients = slices.DeleteFunc(recipients, func(recipient profile.Fingerprint) bool { return slices.Contains(unsent, recipient) })
-	return row, c.Hooks.AdoptMessage(tx, row, recipients, firstAddresses, received.Headers[HeaderDeliveryIDs] != "")
+	return row, err
+}
+
+// listAssumedTargets returns the addresses to which a sibling has submitted a message for recipient. first is
+// the start of the list that it has used, or empty.
+func listAssumedTargets(tx *store.Tx, recipient profile.Fingerprint, first profile.Address) ([]profile.Address, error) {
+	contact, _, err := tx.GetContact(recipient)
+	if first != "" && slices.Index(contact.Addresses, first) != 0 {
+		return []profile.Address{first}, err
+	}
+	return contact.Addresses, err
 }
 
 // readFirstAddresses returns the start of the relay list that a sibling has used for each recipient of

@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/base64"
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -14,17 +15,42 @@ import (
 )
 
 // headerRecipientMask tells the user's other devices whom a message is for: one bit for each user
-// that it lists. A second mask may follow, for the recipients whose key the sender lacks.
+// that it lists. A second mask may follow, for the recipients for whom the sender has no usable key.
 // The mask is encrypted, because the recipients must not learn who is blocked.
 const headerRecipientMask = "vostok-recipient-mask"
 
-func (c *Service) newMaskCipher() (cipher.AEAD, error) {
+// headerOmitted tells the user's other devices the addresses that the relay has rejected. It is encrypted like the mask.
+const headerOmitted = "vostok-omitted"
+
+func (c *Service) newSiblingCipher() cipher.AEAD {
 	key := c.Identity.DeriveSecret("recipient mask")
-	block, err := aes.NewCipher(key[:])
-	if err != nil {
-		return nil, err
-	}
-	return cipher.NewGCMWithRandomNonce(block)
+	// These fail only for another key size or block size.
+	block, _ := aes.NewCipher(key[:])
+	aead, _ := cipher.NewGCMWithRandomNonce(block)
+	return aead
+}
+
+func (c *Service) sealHeader(plaintext []byte) string {
+	return base64.StdEncoding.EncodeToString(c.newSiblingCipher().Seal(nil, nil, plaintext, nil))
+}
+
+// openHeader returns nil for an invalid value.
+func (c *Service) openHeader(value string) []byte {
+	sealed, _ := base64.StdEncoding.DecodeString(value)
+	plaintext, _ := c.newSiblingCipher().Open(nil, nil, sealed, nil)
+	return plaintext
+}
+
+// MarkOmitted adds to content that it is not submitted to addresses.
+func (c *Service) MarkOmitted(content *pgpmime.Message, addresses []profile.Address) {
+	encoded, _ := json.Marshal(addresses) // Strings always encode.
+	content.Headers[headerOmitted] = c.sealHeader(encoded)
+}
+
+// readOmitted reverses MarkOmitted.
+func (c *Service) readOmitted(content pgpmime.Message) (addresses []profile.Address) {
+	_ = json.Unmarshal(c.openHeader(content.Headers[headerOmitted]), &addresses) // Without the header there are none.
+	return addresses
 }
 
 // listNamedRecipients returns the users to whom content, the mail of row, could go.
@@ -51,10 +77,7 @@ func (c *Service) addRecipientMask(tx *store.Tx, content *pgpmime.Message, row s
 			continue
 		}
 		mask[index/8] |= 1 << (index % 8)
-		if content.Headers[group.HeaderLacksKeys] == "" {
-			continue
-		}
-		if hasKey, err := tx.HasContact(user); err != nil {
+		if hasKey, err := c.hasUsableKey(tx, user); err != nil {
 			return err
 		} else if !hasKey {
 			unsentMask[index/8], hasUnsent = unsentMask[index/8]|1<<(index%8), true
@@ -63,11 +86,17 @@ func (c *Service) addRecipientMask(tx *store.Tx, content *pgpmime.Message, row s
 	if hasUnsent {
 		mask = append(mask, unsentMask...)
 	}
-	aead, err := c.newMaskCipher()
-	if err == nil {
-		content.Headers[headerRecipientMask] = base64.StdEncoding.EncodeToString(aead.Seal(nil, nil, mask, nil))
+	content.Headers[headerRecipientMask] = c.sealHeader(mask)
+	return nil
+}
+
+func (c *Service) hasUsableKey(tx *store.Tx, user profile.Fingerprint) (bool, error) {
+	contact, found, err := tx.GetContact(user)
+	if err != nil || !found {
+		return false, err
 	}
-	return err
+	certificate, err := c.ParseCertificate(contact)
+	return err == nil && c.CanEncryptTo(certificate, c.Clock.Now()), err
 }
 
 func getMaskSize(named []profile.Fingerprint) int { return (len(named) + 7) / 8 }
@@ -81,8 +110,8 @@ func selectByMask(named []profile.Fingerprint, mask []byte) (selected []profile.
 	return selected
 }
 
-// readRecipients returns the recipients of content, a sibling's mail for row, and those of them whose
-// key the sibling lacked. A one-to-one message that went to its contact has no mask.
+// readRecipients returns the recipients of content, a sibling's mail for row, and those of them for whom
+// the sibling had no usable key. A one-to-one message that went to its contact has no mask.
 func (c *Service) readRecipients(tx *store.Tx, row store.Message, content pgpmime.Message) (recipients, unsent []profile.Fingerprint, err error) {
 	named := c.listNamedRecipients(row, content)
 	if row.Group == "" && content.Headers[headerRecipientMask] == "" {
@@ -90,12 +119,6 @@ func (c *Service) readRecipients(tx *store.Tx, row store.Message, content pgpmim
 		recipients, err = c.FilterRecipients(tx, row, named, row.StoredAt)
 		return recipients, nil, err
 	}
-	aead, err := c.newMaskCipher()
-	if err != nil {
-		return nil, nil, err
-	}
-	// An invalid mask selects nobody.
-	sealed, _ := base64.StdEncoding.DecodeString(content.Headers[headerRecipientMask])
-	mask, _ := aead.Open(nil, nil, sealed, nil)
+	mask := c.openHeader(content.Headers[headerRecipientMask])
 	return selectByMask(named, mask), selectByMask(named, mask[min(len(mask), getMaskSize(named)):]), nil
 }

@@ -31,8 +31,5 @@ type Hooks struct {
 	ApplyAccountSync func(tx *store.Tx, incoming *IncomingMail) error
 	// IsListHiddenFromSender reports whether message must not make its sender eligible for updates.
 	IsListHiddenFromSender func(tx *store.Tx, message *pgpmime.Received) (bool, error)
-	// AdoptMessage, if not nil, is called for a new message that another of the
-	// user's devices has sent.
-	AdoptMessage     func(tx *store.Tx, row store.Message, recipients []profile.Fingerprint, firstAddresses map[profile.Fingerprint]profile.Address, hasIDs bool) error
-	ApplyContactSync func(tx *store.Tx, incoming *IncomingMail) error
+	ApplyContactSync       func(tx *store.Tx, incoming *IncomingMail) error
 }

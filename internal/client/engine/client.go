@@ -78,7 +78,6 @@ func newClient(options profile.Options) *Client {
 	c.Chat.Hooks = chat.Hooks{
 		Refresh:                func(ctx context.Context) (context.Context, error) { return c.refresh(ctx, sendRefreshTimeout) },
 		SubmitOutgoing:         c.submitAfterRefresh,
-		AdoptMessage:           c.Outgoing.AdoptMessage,
 		IsListHiddenFromSender: move.IsListHiddenFromSender,
 		PlanRepair:             c.Moves.ReopenLateWriter,
 		ApplyAccountSync:       c.Moves.ApplyAccountSync,

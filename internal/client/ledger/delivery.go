@@ -166,6 +166,15 @@ func (d *Delivery) RecordSubmission(to, via address.Address, now time.Time) {
 	d.IsNew, d.Resend, d.Receipt, d.AbsentSince, d.Query = false, Resend{}, Receipt{}, time.Time{}, Query{At: now}
 }
 
+// AdoptSubmission returns the delivery that a sibling has submitted to targets through via. That proves no arrival.
+func AdoptSubmission(targets []address.Address, via address.Address, now time.Time) Delivery {
+	delivery := Delivery{IsUnsent: len(targets) == 0}
+	for _, to := range targets {
+		delivery.RecordSubmission(to, via, now)
+	}
+	return delivery
+}
+
 // RecordRefusal notes that the relay of via has refused a submission to the address to. After a
 // refusal for its size, the submission stays due through the user's other relays.
 func (d *Delivery) RecordRefusal(to, via address.Address, reason string, now time.Time) {

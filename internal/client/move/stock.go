@@ -65,7 +65,7 @@ type deviceOutbox struct {
 
 // sendFromDevice submits the pending updates through a relay that takes no uploads. An
 // address counts as delivered once that relay has accepted its chunk, because no more
-// can be learned. relayErr is set if the relay failed, or refused a whole chunk.
+// can be learned. relayErr is set if the relay failed, or refused the content of a chunk.
 func (p *pass) sendFromDevice(ctx context.Context) (relayErr, err error) {
 	sender, _ := p.evidence.FindStockMailbox(p.account)
 	outbox, err := p.prepareDeviceOutbox(ctx, sender.Address)
@@ -79,8 +79,9 @@ func (p *pass) sendFromDevice(ctx context.Context) (relayErr, err error) {
 			}
 		}
 		message := outbox.Messages[index]
-		refused, submitErr := p.Submitter.Submit(ctx, sender.Credentials, slices.Compact(slices.Sorted(slices.Values(message.Recipients))), message.Data)
-		if submitErr != nil {
+		recipients := slices.Compact(slices.Sorted(slices.Values(message.Recipients)))
+		refused, submitErr := p.Submitter.Submit(ctx, sender.Credentials, recipients, message.Data)
+		if submitErr != nil && len(refused) < len(recipients) {
 			relayErr, index = fmt.Errorf("submit updates to %s: %w", sender.Address.Domain(), submitErr), index+1
 			if errors.Is(submitErr, submit.ErrRefused) || errors.Is(submitErr, submit.ErrDeferred) {
 				continue

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,8 @@ type Mail struct {
 	// ids and isDivisible are as in submit.Mail.
 	ids         map[profile.Address]api.DeliveryID
 	isDivisible bool
+	// omitted has the addresses that the relay has rejected.
+	omitted []profile.Address
 }
 
 // NewMail returns a mail without recipients.
@@ -68,7 +71,7 @@ func (m *Mail) estimateSize() int {
 }
 
 // transaction is the result of one SMTP transaction of a mail. A mail has several
-// if it has more than submit.MaxRecipients recipients or is deferred in part, and none if it has none.
+// if it has more than submit.MaxRecipients recipients or some are rejected, and none if it has none.
 type transaction struct {
 	recipients []profile.Address
 	submit.Result
@@ -214,12 +217,31 @@ func (c *Service) submitThrough(ctx context.Context, route store.Mailbox, mails 
 		return batchResult{}, err
 	}
 	for index, sent := range results {
-		mailIndex := mailIndexes[index]
-		offered := slices.DeleteFunc(batch[index].Recipients, func(to profile.Address) bool { return slices.Contains(sent.Deferred, to) })
-		result.transactions[mailIndex] = append(result.transactions[mailIndex], transaction{offered, sent})
-		if len(sent.Deferred) > 0 {
-			result.transactions[mailIndex] = append(result.transactions[mailIndex], transaction{sent.Deferred, submit.Result{Err: sent.DeferralErr}})
+		transactions := []transaction{{batch[index].Recipients, sent}}
+		if len(sent.Rejections) > 0 {
+			transactions = c.submitRemainder(ctx, route, mails[mailIndexes[index]], batch[index].Recipients, sent.Rejections)
 		}
+		result.transactions[mailIndexes[index]] = append(result.transactions[mailIndexes[index]], transactions...)
 	}
 	return result, nil
+}
+
+// submitRemainder sends mail to those of recipients that have no rejection. The mail names the others,
+// so that the user's other devices do not count it as submitted to them.
+func (c *Service) submitRemainder(ctx context.Context, route store.Mailbox, mail Mail, recipients []profile.Address, rejections map[profile.Address]error) (transactions []transaction) {
+	mail.recipients = nil
+	for _, to := range recipients {
+		if err := rejections[to]; err != nil {
+			transactions, mail.omitted = append(transactions, transaction{[]profile.Address{to}, submit.Result{Err: err}}), append(slices.Clip(mail.omitted), to)
+		} else {
+			mail.recipients = append(mail.recipients, to)
+		}
+	}
+	mail.content.Headers = maps.Clone(mail.content.Headers)
+	c.Chat.MarkOmitted(&mail.content, mail.omitted)
+	result, err := c.submitThrough(ctx, route, []Mail{mail})
+	if err != nil {
+		return append(transactions, transaction{mail.recipients, submit.Result{Err: err}})
+	}
+	return append(transactions, result.transactions[0]...)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 )
 
 func TestFullQueueDefersNoLaterMail(t *testing.T) {
@@ -16,22 +17,19 @@ func TestFullQueueDefersNoLaterMail(t *testing.T) {
 	}
 }
 
-func TestLaggingDomainsDeferOnlyTheirOwnRecipients(t *testing.T) {
-	lagging := []address.Address{"250@lagging1.test", "250@lagging2.test"}
-	mail := newMail("250", 250, 100)
-	mail.Recipients, mail.IsDivisible = append(mail.Recipients, lagging...), true
-	results, err := scriptedServer{extensions: extensionSets[2]}.openSession(t).sendBatch(t.Context(), []Mail{mail})
-	if err != nil || results[0].Err != nil || !slices.Equal(slices.Sorted(slices.Values(results[0].Deferred)), lagging) {
-		t.Errorf("the results are %+v with the error %v, expected an acceptance that defers %q", results, err, lagging)
-	}
-}
-
-// The first recipient stands for the siblings, who must learn of a removal that all members get late.
-func TestCopyIsSentAlthoughAllOtherRecipientsAreDeferred(t *testing.T) {
-	notice := newMail("250", 250, 100)
-	notice.Recipients, notice.IsDivisible = append(notice.Recipients, "250@lagging1.test"), true
-	results, err := scriptedServer{extensions: extensionSets[2]}.openSession(t).sendBatch(t.Context(), []Mail{notice})
-	if err != nil || results[0].Err != nil || len(results[0].Deferred) != 1 {
-		t.Errorf("the results are %+v with the error %v, expected an acceptance that defers one recipient", results, err)
+func TestRelayNamesTheRecipientsWithoutWhichItTakesAMail(t *testing.T) {
+	const stock, vostok = "PIPELINING\r\n250-CHUNKING", "PIPELINING\r\n250-CHUNKING\r\n250-" + api.DeliveryIDKeyword
+	for _, test := range []struct {
+		extensions string
+		rejected   address.Address
+		expected   error
+	}{{vostok, "250@lagging.test", ErrDeferred}, {stock, "450@relay.test", ErrDeferred}, {stock, "550@relay.test", ErrRefused}} {
+		// A stock relay would answer this content with 421, which ends the batch.
+		mail := newMail("250", codeClosing, 100)
+		mail.Recipients, mail.IsDivisible = append(mail.Recipients, test.rejected), true
+		results, err := scriptedServer{extensions: test.extensions}.openSession(t).sendBatch(t.Context(), []Mail{mail})
+		if err != nil || !errors.Is(results[0].Err, test.expected) || len(results[0].Rejections) != 1 || !errors.Is(results[0].Rejections[test.rejected], test.expected) {
+			t.Errorf("%s: the results are %+v with the error %v, expected one rejection with %v", test.rejected, results, err, test.expected)
+		}
 	}
 }

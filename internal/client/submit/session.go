@@ -136,14 +136,9 @@ func (s *session) sendBatch(ctx context.Context, mails []Mail) (results []Result
 			if err := s.sendWindow(window, func(result Result) { results = append(results, result) }); err != nil {
 				return err
 			}
-			for index, mail := range window {
-				if err := s.sendWithoutLaggingDomains(mail, &results[len(results)-len(window)+index]); err != nil {
-					return err
-				}
-			}
-			if last := results[len(results)-1].Err; isRateLimit(last) {
+			if last := results[len(results)-1]; isRateLimit(last.Err) && last.Rejections == nil {
 				s.windowSize = initialWindowSize
-				results = append(results, slices.Repeat([]Result{{Err: last}}, len(mails)-len(results))...)
+				results = append(results, slices.Repeat([]Result{{Err: last.Err}}, len(mails)-len(results))...)
 			} else if len(window) == s.windowSize && (s.takesIDs || s.windowSize < maxStockWindowSize) {
 				s.windowSize *= 2
 			}
@@ -164,41 +159,26 @@ func isRateLimit(err error) bool {
 	return isReply && errors.Is(err, ErrDeferred) && reply.code != codeInsufficientStorage
 }
 
-// splitRecipients separates the recipients in the domains for which err defers a divisible mail
-// from the others. Both are empty unless there are some of each.
-func splitRecipients(mail Mail, err error) (lagging, others []address.Address) {
+// findLaggingRecipients returns the Rejections of a divisible mail that err defers for only some of its domains.
+func findLaggingRecipients(mail Mail, err error) map[address.Address]error {
 	reply, isReply := errors.AsType[*replyError](err)
-	if !isReply || !mail.IsDivisible || !errors.Is(err, ErrDeferred) {
-		return nil, nil
+	if !isReply || !errors.Is(err, ErrDeferred) {
+		return nil
 	}
-	domains := api.ParseLaggingDomains(reply.text)
+	rejections, domains := map[address.Address]error{}, api.ParseLaggingDomains(reply.text)
 	for _, recipient := range mail.Recipients {
 		if slices.Contains(domains, recipient.Domain()) {
-			lagging = append(lagging, recipient)
-		} else {
-			others = append(others, recipient)
+			rejections[recipient] = err
 		}
 	}
-	if len(lagging) == 0 || len(others) == 0 {
-		return nil, nil
+	if !mail.canOmit(len(rejections)) {
+		return nil
 	}
-	return lagging, others
+	return rejections
 }
 
-// sendWithoutLaggingDomains sends mail again while result defers it for only some of its recipients.
-func (s *session) sendWithoutLaggingDomains(mail Mail, result *Result) error {
-	for {
-		lagging, others := splitRecipients(mail, result.Err)
-		if mail.Recipients = others; len(others) == 0 {
-			return nil
-		}
-		if err := s.sendWindow([]Mail{mail}, func(next Result) {
-			next.Deferred, next.DeferralErr = append(result.Deferred, lagging...), result.Err
-			*result = next
-		}); err != nil {
-			return err
-		}
-	}
+func (m Mail) canOmit(recipientCount int) bool {
+	return m.IsDivisible && 0 < recipientCount && recipientCount < len(m.Recipients)
 }
 
 func (s *session) sendWindow(mails []Mail, record func(Result)) error {
@@ -208,12 +188,15 @@ func (s *session) sendWindow(mails []Mail, record func(Result)) error {
 			if err != nil {
 				return err
 			}
+			if result.Rejections == nil {
+				result.Rejections = findLaggingRecipients(mail, result.Err)
+			}
 			record(result)
 		}
 		return nil
 	}
-	// BDAT sends the content before the replies to RCPT are known.
-	if !s.canChunk || slices.ContainsFunc(mails, func(mail Mail) bool { return mail.isAtomic }) {
+	// BDAT sends the content before the replies to RCPT are known. Only a stock relay defers some of them.
+	if !s.canChunk || !s.takesIDs && slices.ContainsFunc(mails, func(mail Mail) bool { return len(mail.Recipients) > 1 }) {
 		return collect(s.sendWithData)
 	}
 	return s.pipeline(func() { s.writeChunked(mails) }, func() error { return collect(s.readChunkedResult) })
@@ -255,25 +238,27 @@ func (s *session) writeChunked(mails []Mail) {
 }
 
 // readEnvelopeResult calls getReply for MAIL and then for each RCPT. A refused
-// MAIL concerns the account, as with a rate limit, and so ends the batch.
-func readEnvelopeResult(mail Mail, getReply func() (string, error)) (result Result, err error) {
+// MAIL concerns the account, as with a rate limit, and so ends the batch. canAbort means that the content is not sent yet.
+func readEnvelopeResult(mail Mail, canAbort bool, getReply func() (string, error)) (result Result, err error) {
 	if _, err := getReply(); err != nil {
 		return result, fmt.Errorf("SMTP MAIL: %w", err)
 	}
-	refusal := fmt.Errorf("%w: it has no recipient", ErrRefused)
+	refusal, rejections := fmt.Errorf("%w: it has no recipient", ErrRefused), map[address.Address]error{}
 	for _, recipient := range mail.Recipients {
 		_, err := getReply()
 		switch isFatal, err := classifyReply(err); {
 		case isFatal:
 			return result, err
 		case errors.Is(err, ErrRefused):
-			result.Refused, refusal = append(result.Refused, recipient), err
+			result.Refused, refusal, rejections[recipient] = append(result.Refused, recipient), err, err
 		case err != nil:
-			result.Err = err
+			result.Err, rejections[recipient] = err, err
 		}
 	}
 	if len(result.Refused) == len(mail.Recipients) {
 		result.Err = refusal
+	} else if canAbort && mail.canOmit(len(rejections)) {
+		result.Err, result.Rejections = cmp.Or(result.Err, refusal), rejections
 	}
 	return result, nil
 }
@@ -293,7 +278,7 @@ func (s *session) readChunkedResult(mail Mail) (Result, error) {
 	if _, err := s.readReply(); err != nil {
 		return Result{}, fmt.Errorf("SMTP RSET: %w", err)
 	}
-	result, err := readEnvelopeResult(mail, s.readReply)
+	result, err := readEnvelopeResult(mail, false, s.readReply)
 	if err != nil {
 		return result, err
 	}
@@ -303,14 +288,14 @@ func (s *session) readChunkedResult(mail Mail) (Result, error) {
 func (s *session) sendEnvelope(mail Mail) (result Result, err error) {
 	commands := s.listEnvelopeCommands(mail)
 	if !s.canPipeline {
-		return readEnvelopeResult(mail, func() (string, error) {
+		return readEnvelopeResult(mail, true, func() (string, error) {
 			next := commands[0]
 			commands = commands[1:]
 			return s.runCommand(next)
 		})
 	}
 	err = s.pipeline(func() { fmt.Fprintf(s.writer, "%s\r\n", strings.Join(commands, "\r\n")) }, func() (err error) {
-		result, err = readEnvelopeResult(mail, s.readReply)
+		result, err = readEnvelopeResult(mail, true, s.readReply)
 		return err
 	})
 	return result, err

@@ -37,8 +37,7 @@ func (s *Submitter) submitThroughTunnel(ctx context.Context, owner address.Addre
 		return Result{}, true
 	case 4, 5:
 		_, err = classifyReply(&replyError{reply.Code, reply.Text})
-		lagging, _ := splitRecipients(mail, err)
-		return Result{Err: err}, len(lagging) == 0
+		return Result{Err: err, Rejections: findLaggingRecipients(mail, err)}, true
 	}
 	return Result{}, false
 }
