@@ -25,6 +25,8 @@ type application struct {
 	jsonOutput       bool
 	networkFile      string
 	profileDirectory string
+	// printsEvents is true for a command whose output is the profile's events.
+	printsEvents bool
 }
 
 // loadNetwork returns the network of --network, or else the internet.

@@ -29,7 +29,8 @@ The profile stays online meanwhile, as with 'vostok run'.
 				return addHint(errors.New("chat needs a terminal, and has no JSON output"), "in scripts, use 'vostok send' and 'vostok run --json'")
 			}
 			session := tui.NewSession(tui.Options{
-				Input: input, Output: output, DescribeProgress: describeProgress, ReadFile: readDraftFile, SaveAttachments: saveAttachments,
+				Input: input, Output: output, DescribeProgress: describeProgress, DescribeAutoMove: describeAutoMove,
+				ReadFile: readDraftFile, SaveAttachments: saveAttachments,
 				GetSize: func() (width, height int, err error) { return term.GetSize(int(output.Fd())) },
 			})
 			redirected := *app

@@ -54,6 +54,7 @@ var commandGroups = []struct {
 		newMoveCommand,
 		newAddressCommand,
 		newStatusCommand,
+		newConfigCommand,
 	}},
 	{"Operating a relay:", []func(*application) *cobra.Command{
 		newRelayCommand,

@@ -58,7 +58,7 @@ func (app *application) useProfile(onEvent func(client.Event), use func(*client.
 	if err = use(device); errors.Is(err, client.ErrDeviceRemoved) {
 		err = addHint(err, "link it again: run 'vostok device export FILE' on another device, and import FILE into a new profile")
 	}
-	return errors.Join(err, app.warnOfShutdowns(device), device.Close())
+	return errors.Join(err, app.warnOfShutdowns(device), app.warnOfAutoMoves(device), device.Close())
 }
 
 // runWithProfile adapts the body of a client command to cobra.Command.RunE.

@@ -51,6 +51,9 @@ func printStatus(w io.Writer, status client.Status) {
 		}
 		printField("Contacts", "%s", counts)
 	}
+	for _, move := range status.AutoMoves {
+		printField("Auto move", "%s", describeAutoMove(move))
+	}
 	if status.Problem != "" {
 		printField("Problem", "%s", terminal.EscapeLine(status.Problem))
 	}

@@ -58,6 +58,7 @@ func newRunCommand(app *application) *cobra.Command {
 
 func runAndPrintEvents(ctx context.Context, app *application) error {
 	var running *client.Client
+	app.printsEvents = true
 	onEvent := func(event client.Event) {
 		if err := app.printEvent(running, event); err != nil {
 			app.printError(err)
@@ -87,6 +88,14 @@ func (app *application) printEvent(device *client.Client, event client.Event) er
 	case client.ShutdownAnnounced:
 		return app.printResult(map[string]any{"event": "shutdown", "notice": event.Notice}, func(w io.Writer) {
 			fmt.Fprintln(w, "Notice:", describeShutdown(device, event.Notice))
+		})
+	case client.AutoMovePlanned:
+		return app.printResult(map[string]any{"event": "auto_move", "move": event.Move}, func(w io.Writer) {
+			fmt.Fprintln(w, "Notice:", describeAutoMove(event.Move))
+		})
+	case client.AddressReplaced:
+		return app.printResult(map[string]any{"event": "replaced", "address": event.Address, "addresses": event.Addresses}, func(w io.Writer) {
+			fmt.Fprintln(w, "Notice:", describeReplacement(event))
 		})
 	case client.ContactUpdated:
 		return app.printResult(map[string]any{"event": "contact", "contact": event.Contact}, func(w io.Writer) {

@@ -87,7 +87,7 @@ func suggestLeaving(notice client.ShutdownNotice, notices []client.ShutdownNotic
 	return "run 'vostok move RELAY'"
 }
 
-// addressWatcher warns when the profile adopts a relay list from another device.
+// addressWatcher warns when the profile adopts a relay list from another device or an automatic move.
 type addressWatcher struct {
 	app     *application
 	onEvent func(client.Event)
@@ -99,6 +99,9 @@ func (w *addressWatcher) handleEvent(event client.Event) {
 		addresses, _ := w.device.ListAddresses() // The command reports a profile that cannot be read.
 		devices, _ := w.device.ListDevices()
 		w.app.printWarning(describeAdoptedAddresses(addresses, devices))
+	}
+	if replaced, isReplacement := event.(client.AddressReplaced); isReplacement && !w.app.printsEvents {
+		w.app.printWarning(describeReplacement(replaced))
 	}
 	if w.onEvent != nil {
 		w.onEvent(event)

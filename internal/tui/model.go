@@ -56,7 +56,10 @@ type model struct {
 	helpOffset, helpPageSize int
 
 	shutdowns []client.ShutdownNotice
-	status    client.Status
+	// plannedMoves describes the automatic moves to come. lastReplaced is the address of the last completed one.
+	plannedMoves []string
+	lastReplaced client.Address
+	status       client.Status
 	// progress describes status in one line.
 	progress string
 	notice   string
@@ -64,6 +67,22 @@ type model struct {
 
 func newModel() *model {
 	return &model{drafts: make(map[chatID]editor), lastMessageIDs: make(map[chatID]int64), unreadCounts: make(map[chatID]int)}
+}
+
+// setAutoMoves shows a completed move once, as the notice.
+func (m *model) setAutoMoves(moves []client.AutoMove, describe func(client.AutoMove) string) {
+	var last client.AutoMove
+	m.plannedMoves = nil
+	for _, move := range moves {
+		if move.State != client.AutoMoveStateDone {
+			m.plannedMoves = append(m.plannedMoves, describe(move))
+		} else if move.At.After(last.At) {
+			last = move
+		}
+	}
+	if last.Address != "" && last.Address != m.lastReplaced {
+		m.lastReplaced, m.notice = last.Address, describe(last)
+	}
 }
 
 func (m *model) setChats(contacts []client.Contact, groups []client.Group) {

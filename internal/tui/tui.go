@@ -50,6 +50,8 @@ type Options struct {
 	GetSize func() (width, height int, err error)
 	// DescribeProgress returns one line about the last change of the relay list.
 	DescribeProgress func(client.Status) string
+	// DescribeAutoMove returns one line about an automatic move.
+	DescribeAutoMove func(client.AutoMove) string
 	// ReadFile returns the file that /file sends.
 	ReadFile func(path string) (*client.File, error)
 	// SaveAttachments does the work of /save, and returns the paths.
@@ -92,7 +94,8 @@ func (s *Session) OnEvent(event client.Event) {
 	switch event.(type) {
 	case client.ChangeSaved, client.AnnouncementChanged:
 		sendIfReady(s.statusChanged, struct{}{})
-	case client.MessageStored, client.MessageSubmitted, client.MessageFailed, client.MessageChanged, client.MessageDeleted, client.ShutdownAnnounced:
+	case client.MessageStored, client.MessageSubmitted, client.MessageFailed, client.MessageChanged, client.MessageDeleted, client.ShutdownAnnounced,
+		client.AutoMovePlanned, client.AddressReplaced:
 		sendIfReady(s.profileChanged, struct{}{})
 	}
 }
@@ -237,6 +240,11 @@ func (s *Session) loadProfile() error {
 	if m.shutdowns, err = s.device.ListShutdownNotices(); err != nil {
 		return err
 	}
+	moves, err := s.device.ListAutoMoves()
+	if err != nil {
+		return err
+	}
+	m.setAutoMoves(moves, s.options.DescribeAutoMove)
 	// A message can bring a new contact or group.
 	if len(arrived) > 0 || time.Since(s.chatsLoadedAt) > chatListInterval {
 		contacts, contactsErr := s.device.ListContacts()

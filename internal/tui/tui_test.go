@@ -50,6 +50,7 @@ func newTestTerminal(t *testing.T, prepare func(*testTerminal)) *testTerminal {
 		Input: input, Output: terminal,
 		GetSize:          func() (int, int, error) { return 100, 20, nil },
 		DescribeProgress: func(status client.Status) string { return "state " + string(status.State) },
+		DescribeAutoMove: func(move client.AutoMove) string { return "automatic move " + string(move.State) },
 		SaveAttachments: func(_ *client.Client, message client.Message, outputDirectory string) ([]string, error) {
 			return []string{outputDirectory + "/" + message.Attachments[0].Name}, nil
 		},
@@ -189,6 +190,16 @@ func TestShutdownNoticeIsShownUntilABareMove(t *testing.T) {
 	if strings.Contains(s.lastWrite, "shuts down") {
 		t.Errorf("the screen still shows the notice: %s", s.lastWrite)
 	}
+}
+
+func TestAutomaticMoveIsShownBeforeAndAfter(t *testing.T) {
+	s := newTestTerminal(t, nil)
+	_, err := s.relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: s.relays.Clock().Now().Add(24 * time.Hour), SuggestedRelays: []string{"relay2.test"}})
+	requireNoError(t, err)
+	s.waitForScreen("automatic move planned")
+	s.relays.Clock().Jump(time.Hour)
+	s.waitForScreen("automatic move done")
+	s.waitForScreen("@relay2.test")
 }
 
 func TestHelpScrollsAndEndsAtAnotherKey(t *testing.T) {

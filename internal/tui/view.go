@@ -81,7 +81,7 @@ func (m *model) listWarnings() (warnings []string) {
 		}
 		warnings = append(warnings, fmt.Sprintf("Your relay %s shuts down on %s. %s", shutdown.Relay, shutdown.Date.Local().Format("2006-01-02 15:04"), advice))
 	}
-	if m.status.Problem != "" {
+	if warnings = append(warnings, m.plannedMoves...); m.status.Problem != "" {
 		warnings = append(warnings, "Problem: "+m.status.Problem)
 	}
 	return warnings

@@ -44,6 +44,8 @@ type State struct {
 	// InviteRevisions is by group ID, or "" for the one-to-one link. A greater revision withdraws
 	// the invite links of all devices. For the other keys, see RecordInviteEnd.
 	InviteRevisions map[string]int64 `json:"invite_revisions,omitempty"`
+	// AutoMove allows automatic moves.
+	AutoMove Switch `json:"auto_move,omitzero"`
 }
 
 // New returns the state of an account whose relay list is logins. Its version
@@ -89,6 +91,7 @@ func (s *State) Clone() *State {
 		Deletions:       s.Deletions,
 		Cancellations:   s.Cancellations,
 		InviteRevisions: maps.Clone(s.InviteRevisions),
+		AutoMove:        s.AutoMove,
 	}
 }
 
@@ -101,7 +104,8 @@ func (s *State) Merge(other *State) bool {
 	hasNewBlocks := s.PutBlocks(other.Blocks)
 	hasNewDeletions := mergeBlocks(&s.Deletions, other.Deletions)
 	hasNewCancellations := s.PutCancellations(other.Cancellations...)
-	return changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewCancellations || hasNewRevision
+	hasNewSetting := s.AutoMove.merge(other.AutoMove)
+	return hasNewSetting || changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewCancellations || hasNewRevision
 }
 
 // Includes reports whether merging other would leave the Digest of s as it is.
@@ -115,7 +119,12 @@ func (s *State) Includes(other *State) bool {
 func (s *State) Digest() string {
 	data := make([]byte, 0, 512)
 	for _, change := range s.Changes {
-		data = append(append(data, change.ID...), 0)
+		if data = append(append(data, change.ID...), 0); change.IsAutomatic() {
+			data = strconv.AppendInt(data, int64(change.Time), 10)
+		}
+	}
+	if s.AutoMove != (Switch{}) {
+		data = strconv.AppendBool(strconv.AppendInt(append(data, 8), s.AutoMove.Revision, 10), s.AutoMove.IsOff)
 	}
 	for _, device := range s.Devices {
 		data = strconv.AppendBool(append(append(data, device.ID...), 1), device.Unlinked)

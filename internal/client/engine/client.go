@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/devices"
@@ -58,6 +59,8 @@ type Client struct {
 	refreshedAt atomic.Pointer[time.Time]
 	// clockCheckedAt is the last measurement of checkExpiryClock.
 	clockCheckedAt atomic.Pointer[clock.Mark]
+	// reportedMoves has the automatic moves that were planned at the last decision.
+	reportedMoves atomic.Pointer[[]automove.Move]
 }
 
 // newClient connects the services of a Client that has no store yet.

@@ -34,9 +34,9 @@ type follower struct {
 
 	// isDraining can change while the connection lasts. mailbox.Draining is not set.
 	isDraining atomic.Bool
-	// isOnline is true while a connection that has read the mailbox to its end lasts.
-	isOnline           atomic.Bool
-	unacknowledgedSize atomic.Int64
+	// isOnline is true while a connection that has read the mailbox to its end lasts. wasOnline stays true.
+	isOnline, wasOnline atomic.Bool
+	unacknowledgedSize  atomic.Int64
 	// isScheduled is true while the acknowledger is going to run within
 	// acknowledgementInterval anyway, so that new mail need not wake it.
 	isScheduled atomic.Bool
@@ -265,6 +265,7 @@ func (f *follower) goOnline(ctx context.Context) error {
 	}
 	c.readAccountRecord(ctx)
 	f.isOnline.Store(true)
+	f.wasOnline.Store(true)
 	c.followedMailboxes.Store(f.mailbox.Address, f)
 	f.firstFetch.Swap(newFetchRound()).setResult(nil)
 	f.drainRepeater.Wake()

@@ -110,6 +110,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 			isFirstPass = false
 			return c.announceChange(ctx, force)
 		}},
+		{"move automatically", store.TopicOther, (&autoMover{Client: c}).reconcile},
 		{"drain addresses", store.TopicOther, withoutForce(c.Drains.ReconcileDrains)},
 		{"write locator record", store.TopicOther, withoutForce(c.Records.ReconcileLocator)},
 		{"look up contacts", store.TopicOther | store.TopicLookup, withoutForce(c.Lookups.Reconcile)},

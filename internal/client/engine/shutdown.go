@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
@@ -48,7 +48,10 @@ func (c *Client) applyNotice(tx *store.Tx, mailbox profile.Address, raw []byte) 
 	}
 	state.FetchedCounts[mailbox.Domain()]++
 	state.AskedDomains = slices.DeleteFunc(state.AskedDomains, func(domain string) bool { return domain == mailbox.Domain() })
-	return true, errors.Join(profile.SaveJSONState(tx, noticeRecoveryStateName, state), c.saveNotice(tx, mailbox, shutdown))
+	if shutdown == nil {
+		err = automove.RecordWithdrawal(tx, mailbox.Domain())
+	}
+	return true, errors.Join(err, profile.SaveJSONState(tx, noticeRecoveryStateName, state), c.saveNotice(tx, mailbox, shutdown))
 }
 
 // saveNotice replaces the notice of the relay of mailbox. Nil withdraws it.
@@ -98,17 +101,34 @@ func (c *Client) recoverNotice(ctx context.Context, mailbox profile.Address) err
 	if err != nil || !before.IsRestored && before.FetchedCounts[domain] == 0 || slices.Contains(before.AskedDomains, domain) {
 		return err
 	}
+	failure, err := c.readRelayInfo(ctx, mailbox)
+	if errors.Is(failure, api.ErrUnsupported) {
+		failure = nil
+	}
+	return errors.Join(failure, err)
+}
+
+// readRelayInfo stores the notice and the partners of the relay of mailbox. failure is that of the request.
+func (c *Client) readRelayInfo(ctx context.Context, mailbox profile.Address) (failure, err error) {
+	domain := mailbox.Domain()
+	before, err := profile.Read(c.Profile, loadNoticeRecovery)
+	if err != nil {
+		return nil, err
+	}
 	answer := c.fetchInfos(ctx, []string{domain})[0]
 	if answer.err != nil && !errors.Is(answer.err, api.ErrUnsupported) {
-		return answer.err
+		return answer.err, nil
 	}
-	return c.Store.Update(ctx, func(tx *store.Tx) error {
+	return answer.err, c.Store.Update(ctx, func(tx *store.Tx) error {
 		state, err := loadNoticeRecovery(tx)
 		if err != nil || state.FetchedCounts[domain] != before.FetchedCounts[domain] {
 			return err // The answer may be older than the last notice.
 		}
-		if state.AskedDomains = append(state.AskedDomains, domain); answer.err == nil {
-			err = c.correctNotice(tx, mailbox, answer.info.Shutdown)
+		if !slices.Contains(state.AskedDomains, domain) {
+			state.AskedDomains = append(state.AskedDomains, domain)
+		}
+		if answer.err == nil {
+			err = errors.Join(c.correctNotice(tx, mailbox, answer.info.Shutdown), automove.RecordInfo(tx, domain, answer.info, c.Clock.Now()))
 		}
 		return errors.Join(err, profile.SaveJSONState(tx, noticeRecoveryStateName, state))
 	})
@@ -128,8 +148,8 @@ func (c *Client) correctNotice(tx *store.Tx, mailbox profile.Address, shutdown *
 
 // appendDomains adds the valid ones of a relay's suggestions that domains lacks.
 func appendDomains(domains, suggested []string) []string {
-	for _, text := range suggested[:min(len(suggested), notice.MaxSuggestions)] {
-		if domain, err := address.ParseDomain(text); err == nil && !slices.Contains(domains, domain) {
+	for _, domain := range automove.ParseDomains(suggested, notice.MaxSuggestions) {
+		if !slices.Contains(domains, domain) {
 			domains = append(domains, domain)
 		}
 	}

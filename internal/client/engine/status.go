@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/drains"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/move"
@@ -52,6 +53,8 @@ type Status struct {
 	RecordRelays []string `json:"record_relays"`
 	// Shutdowns are the notices from the relays of the current addresses.
 	Shutdowns []ShutdownNotice `json:"shutdowns,omitempty"`
+	// AutoMoves is the result of ListAutoMoves.
+	AutoMoves []automove.Move `json:"auto_moves,omitempty"`
 	// Relays has an entry for each current address, and Pending for each contact who lacks
 	// the update or a message. WaitUntilServed leaves both empty.
 	Relays  []RelayStatus    `json:"relays,omitempty"`
@@ -188,6 +191,9 @@ func (c *Client) buildStatus(view *announce.View, inspected inspection) (Status,
 		}
 	}
 	status.Problem = cmp.Or(status.Problem, describeRelayProblem(status.Relays), a.DescribeRecordRefusal())
+	if status.AutoMoves, err = c.ListAutoMoves(); err != nil {
+		return Status{}, err
+	}
 	status.Shutdowns, err = c.ListShutdownNotices()
 	return status, err
 }

@@ -67,6 +67,8 @@ func (c *Client) Sync(ctx context.Context) error {
 	if err := errors.Join(c.checkExpiryClock(ctx), c.Chat.AdmitJoiners(ctx, c.checkRemoval), c.Outgoing.Review(ctx)); err != nil {
 		return err
 	}
+	_, moveErr := (&autoMover{Client: c}).reconcile(ctx)
+	c.LogFailure(ctx, "move automatically", moveErr)
 	var queryErr error
 	if pass.hasReadCurrentMailbox() {
 		_, queryErr = c.surveyDeliveries(ctx, outgoing.QueryOptions{IsForced: true})

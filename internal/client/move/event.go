@@ -7,6 +7,8 @@ import "example.org/vostok/internal/client/profile"
 type ChangeProposed struct {
 	Addresses []profile.Address
 	Version   uint32
+	// Replaced is the removed address if the change is an automatic move, and otherwise empty.
+	Replaced profile.Address
 }
 
 // IsEvent marks the type as an Event.

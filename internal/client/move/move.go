@@ -115,6 +115,8 @@ type listEdit struct {
 	removed     []address.Address
 	// subject becomes ChangeResult.Address if no address is created.
 	subject address.Address
+	// isAutomatic marks the edit of SaveReplacement, whose subject is the only removed address.
+	isAutomatic bool
 }
 
 // SavedChange is a change whose updates no relay has yet. It holds a lock until Announce
@@ -204,6 +206,9 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	}
 	current := a.State.ListAddresses()
 	edit := plan(current)
+	if edit.isAutomatic && !slices.Contains(current, edit.subject) {
+		return ChangeResult{}, ErrAlreadyReplaced
+	}
 	// The old locator keeps its last certificate, which names every current address.
 	if options.RetireLocator && edit.addedDomain == "" && (len(edit.removed) > 0 || !a.State.GetLastListChange().RetiresLocator) {
 		return ChangeResult{}, fmt.Errorf("the locator is retired only by a move to another relay; it already names your address %s", edit.subject)
@@ -222,6 +227,8 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	if !isVerified {
 		if isVerified, err = c.checkKeptAddresses(ctx, a.State, edit.removed); err != nil {
 			return ChangeResult{}, err
+		} else if edit.isAutomatic && !isVerified {
+			return ChangeResult{}, ErrNoReachableAddress
 		}
 	}
 
@@ -238,7 +245,7 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	if edit.addedDomain != "" {
 		// The address must exist before any contact can learn it.
 		var login api.Credentials
-		proposed := profile.GenerateCredentials(edit.addedDomain)
+		proposed := c.proposeCredentials(edit)
 		signUp := func(ctx context.Context) (api.Info, error) {
 			start := time.Now()
 			info, isStock, err := c.EnsureAccount(ctx, proposed, edit.invitation, a.State.ListLinkedDevices()...)
@@ -288,6 +295,11 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	if !isInBurst || slices.ContainsFunc(a.State.ListRecordRelays(), func(host string) bool { return slices.Contains(candidates.Hidden, host) }) {
 		change.RecordRelays = announce.SelectRecordRelays(a, candidates, isInBurst)
 	}
+	if edit.isAutomatic {
+		if err := p.prepareReplacement(ctx, &change); err != nil {
+			return ChangeResult{}, err
+		}
+	}
 	// Another process, or this one after a crash, can find the change in the account record first.
 	if err := c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
 		if a.Progress.OwnChange = change.ID; !isVerified {
@@ -322,6 +334,9 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	}
 	changed.Progress.SetClockOffset(c.Records.AdjustOffsetForStep(offset, measured))
 	change.Time = account.NewTimestamp(c.Records.GetCorrectedTime(changed))
+	if change.IsAutomatic() && !slices.Contains(changed.State.ListAddresses(), change.Removed[0]) {
+		return saved, ErrAlreadyReplaced
+	}
 	if err := changed.State.AddChange(change); err != nil {
 		return saved, err
 	}
@@ -331,7 +346,15 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	}
 	changed.State.Merge(exclusions)
 	saved = ChangeSaved{Addresses: changed.State.ListAddresses(), Version: changed.State.Version()}
-	c.Emit(ChangeProposed{Addresses: slices.Clone(saved.Addresses), Version: saved.Version})
+	proposal := ChangeProposed{Addresses: slices.Clone(saved.Addresses), Version: saved.Version}
+	if change.IsAutomatic() {
+		proposal.Replaced = change.Removed[0]
+	}
+	if c.Emit(proposal); change.IsAutomatic() {
+		if err := p.claimReplacement(ctx, changed.State, proposal.Replaced); err != nil {
+			return saved, err
+		}
+	}
 	if err := p.attachRecords(ctx, changed); err != nil {
 		return saved, err
 	}

@@ -95,8 +95,12 @@ func (c *Profile) Load(tx *store.Tx) error {
 // GenerateCredentials returns a random address on domain, with 45 bits of
 // entropy, and a password with 130.
 func GenerateCredentials(domain string) api.Credentials {
-	localPart := strings.ToLower(rand.Text()[:localPartLength])
-	return api.Credentials{Address: address.Address(localPart + "@" + domain), Password: rand.Text()}
+	return FormatCredentials(domain, rand.Text(), rand.Text())
+}
+
+// FormatCredentials returns the login whose local part is the start of the base32 text name.
+func FormatCredentials(domain, name, password string) api.Credentials {
+	return api.Credentials{Address: address.Address(strings.ToLower(name[:localPartLength]) + "@" + domain), Password: password}
 }
 
 // GenerateDeviceID returns a random ID.

@@ -56,6 +56,8 @@ type Options struct {
 	WrapHTTPTransport func(http.RoundTripper) http.RoundTripper
 	// Announcement holds the timers of relay list announcements.
 	Announcement AnnouncementOptions
+	// AutoMove holds the timers of automatic moves.
+	AutoMove AutoMoveOptions
 	// Location tells this profile from its copies. The default is the host name and the
 	// directory. Set it if those change although the profile has not been copied.
 	Location string

@@ -89,16 +89,17 @@ func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
 	}
 	if stage := stored.GetStage(); stage != announce.StageUnchanged && (stage != stored.stage || version != stored.version) {
 		tx.NotifyWatcher()
-		c.EmitOnCommit(tx, AnnouncementChanged{Version: version, State: ChangeState(stage), IsFromOtherDevice: stored.hasAdoptedAddresses()})
+		c.EmitOnCommit(tx, AnnouncementChanged{Version: version, State: ChangeState(stage), IsFromOtherDevice: stored.hasAdoptedAddresses(false)})
 	}
+	c.emitReplacements(tx, stored)
 	return nil
 }
 
 // hasAdoptedAddresses reports whether another device's change has altered the list since LoadAccount.
-func (s *StoredAccount) hasAdoptedAddresses() bool {
+func (s *StoredAccount) hasAdoptedAddresses(countsAutomatic bool) bool {
 	loaded := account.State{Changes: s.changes}
 	return !slices.Equal(loaded.ListAddresses(), s.State.ListAddresses()) && slices.ContainsFunc(s.State.Changes, func(change account.Change) bool {
-		return change.ID != s.Progress.OwnChange && !slices.ContainsFunc(s.changes, func(known account.Change) bool { return known.ID == change.ID })
+		return change.ID != s.Progress.OwnChange && !s.hadChange(change.ID) && (countsAutomatic || !change.IsAutomatic())
 	})
 }
 
@@ -106,7 +107,7 @@ func (s *StoredAccount) hasAdoptedAddresses() bool {
 // does not, because the device may have taken strangers who wrote to an old address for contacts.
 func (s *StoredAccount) countContactsAtAdoption(tx *store.Tx) error {
 	loaded := account.State{Changes: s.changes}
-	if s.State.Version() == s.version || !s.hasAdoptedAddresses() || loaded.LocatorEpoch() != s.State.LocatorEpoch() {
+	if s.State.Version() == s.version || !s.hasAdoptedAddresses(true) || loaded.LocatorEpoch() != s.State.LocatorEpoch() {
 		return nil
 	}
 	s.Progress.AdoptionContactCount = 0

@@ -10,7 +10,7 @@ type AnnouncementChanged struct {
 	Version uint32
 	State   ChangeState
 	// IsFromOtherDevice means that the profile has just adopted other addresses, from a
-	// change that no process has saved in this profile.
+	// change that no process has saved in this profile. An automatic move causes AddressReplaced instead.
 	IsFromOtherDevice bool
 }
 

@@ -1,0 +1,105 @@
+package automove
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/notice"
+)
+
+const (
+	relaysStateName = "relay_infos"
+	// clockTolerance is the difference up to which two clocks count as equal.
+	clockTolerance = time.Minute
+)
+
+// Relay is what a device remembers of one of its relays. No mail adds to it.
+type Relay struct {
+	// Notice and Partners are from the relay's last answer. The times of Notice are on the relay's
+	// clock, which was ClockOffset ahead of the device's.
+	Notice      *api.ShutdownNotice `json:"notice,omitempty"`
+	Partners    []string            `json:"partners,omitempty"`
+	ClockOffset time.Duration       `json:"clock_offset,omitempty"`
+	// AskedAt is the time of the last request, and HasAnswered its outcome.
+	AskedAt     time.Time `json:"asked_at"`
+	HasAnswered bool      `json:"has_answered,omitempty"`
+	// Outage combines what the observers said after that request had failed. It is nil if none answered.
+	Outage *api.OutageReport `json:"outage,omitempty"`
+	// Failure says why the last attempt to leave the relay has failed.
+	Failure string `json:"failure,omitempty"`
+}
+
+// LoadRelays returns the remembered relays by domain. They include former ones.
+func LoadRelays(tx *store.Tx) (map[string]Relay, error) {
+	return profile.LoadJSONState[map[string]Relay](tx, relaysStateName)
+}
+
+func updateRelay(tx *store.Tx, domain string, edit func(*Relay)) error {
+	relays, err := LoadRelays(tx)
+	if err != nil {
+		return err
+	}
+	if relays == nil {
+		relays = map[string]Relay{}
+	}
+	relay := relays[domain]
+	if edit(&relay); reflect.DeepEqual(relay, relays[domain]) {
+		return nil
+	}
+	relays[domain] = relay
+	return profile.SaveJSONState(tx, relaysStateName, relays)
+}
+
+// RecordInfo stores what the HTTPS API of the relay at domain has just answered.
+func RecordInfo(tx *store.Tx, domain string, info api.Info, now time.Time) error {
+	return updateRelay(tx, domain, func(relay *Relay) {
+		previous := *relay
+		*relay = Relay{Partners: ParseDomains(info.PartnerRelays, api.MaxPartners), AskedAt: now, HasAnswered: true}
+		if offset := info.Time.Sub(now); !info.Time.IsZero() && offset.Abs() >= clockTolerance {
+			relay.ClockOffset = offset
+		}
+		if received := info.Shutdown; received != nil {
+			relay.Notice = &api.ShutdownNotice{Date: received.Date, SuggestedRelays: ParseDomains(received.SuggestedRelays, notice.MaxSuggestions), Weights: map[string]uint64{}}
+			for _, suggested := range relay.Notice.SuggestedRelays {
+				relay.Notice.Weights[suggested] = received.Weights[suggested]
+			}
+			// A notice of an earlier release is dated by the first read.
+			relay.Notice.AnnouncedAt = cmp.Or(received.AnnouncedAt, cmp.Or(previous.Notice, received).AnnouncedAt, now.Add(relay.ClockOffset))
+			relay.Failure = previous.Failure
+		}
+		if relay.Notice != nil || previous.Notice != nil {
+			tx.NotifyWatcher()
+		}
+	})
+}
+
+// RecordSilence stores that the relay at domain has not answered. outage is nil unless an observer has.
+func RecordSilence(tx *store.Tx, domain string, outage *api.OutageReport, now time.Time) error {
+	return updateRelay(tx, domain, func(relay *Relay) { relay.AskedAt, relay.HasAnswered, relay.Outage = now, false, outage })
+}
+
+// RecordWithdrawal cancels the move that the notice of the relay at domain has planned.
+func RecordWithdrawal(tx *store.Tx, domain string) error {
+	return updateRelay(tx, domain, func(relay *Relay) { relay.Notice, relay.Failure = nil, "" })
+}
+
+// RecordFailure stores why no move away from the relay at domain was possible.
+func RecordFailure(tx *store.Tx, domain string, failure error) error {
+	return updateRelay(tx, domain, func(relay *Relay) { relay.Failure = failure.Error() })
+}
+
+// ParseDomains returns the valid ones among the first limit of texts, each once.
+func ParseDomains(texts []string, limit int) (domains []string) {
+	for _, text := range texts[:min(len(texts), limit)] {
+		if domain, err := address.ParseDomain(text); err == nil && !slices.Contains(domains, domain) {
+			domains = append(domains, domain)
+		}
+	}
+	return domains
+}

@@ -1,0 +1,217 @@
+package engine
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/automove"
+	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+// planAutoMove closes the first relay in 40 days, and lets devices read the notice.
+func planAutoMove(t *testing.T, suggested []string, devices ...*testDevice) {
+	t.Helper()
+	relays := devices[0].relays
+	announceClosing(t, relays, 0, suggested...)
+	for _, device := range devices {
+		relays.WaitUntil("the device has planned a move", func() bool {
+			syncDevices(device)
+			return len(listEvents[automove.Planned](device)) > 0
+		})
+	}
+}
+
+func passSpread(relays *relaytest.Network) { relays.Clock().Jump(49 * time.Hour) }
+
+func (d *testDevice) requireDomains(expected ...string) {
+	d.t.Helper()
+	if addresses, err := d.ListAddresses(); err != nil || !slices.Equal(listDomains(addresses), expected) {
+		d.t.Fatalf("ListAddresses = %v, %v; expected addresses on %v", addresses, err, expected)
+	}
+}
+
+func (d *testDevice) requireAutoMoves(expected ...automove.State) []automove.Move {
+	d.t.Helper()
+	moves, err := d.ListAutoMoves()
+	if err != nil || !slices.EqualFunc(moves, expected, func(listed automove.Move, state automove.State) bool { return listed.State == state }) {
+		d.t.Fatalf("ListAutoMoves = %+v, %v; expected the states %v", moves, err, expected)
+	}
+	return moves
+}
+
+func (d *testDevice) countAutomaticChanges() int {
+	d.t.Helper()
+	a, err := d.Records.ReadAccount()
+	requireNoError(d.t, err)
+	return len(slices.DeleteFunc(a.State.Changes, func(change account.Change) bool { return !change.IsAutomatic() }))
+}
+
+func TestAutoMoveReplacesOnlyTheClosingAddressAndTellsEachDevice(t *testing.T) {
+	relays, laptop, _ := startChat(t, 3)
+	_, err := laptop.AddAddress(t.Context(), "relay2.test")
+	requireNoError(t, err)
+	phone := laptop.linkSibling()
+	planAutoMove(t, []string{"relay2.test", "relay3.test"}, laptop, phone)
+	laptop.requireDomains("relay2.test", "relay1.test")
+	if first, second := laptop.requireAutoMoves(automove.StatePlanned), phone.requireAutoMoves(automove.StatePlanned); !first[0].At.Equal(second[0].At) {
+		t.Errorf("the devices plan %+v and %+v, expected the same time", first, second)
+	}
+	passSpread(relays)
+	syncDevices(phone, laptop)
+	for _, device := range []*testDevice{phone, laptop} {
+		device.requireDomains("relay3.test", "relay2.test")
+		device.requireAutoMoves(automove.StateDone)
+		planned, replaced := listEvents[automove.Planned](device), listEvents[records.AddressReplaced](device)
+		if len(planned) != 1 || len(replaced) != 1 || device.countAutomaticChanges() != 1 {
+			t.Errorf("events are %+v and %+v, expected one of each, and one change", planned, replaced)
+		}
+	}
+	if slices.ContainsFunc(listEvents[records.AnnouncementChanged](laptop), func(event records.AnnouncementChanged) bool { return event.IsFromOtherDevice }) {
+		t.Error("the automatic move is reported as a change by another device")
+	}
+	if status, err := phone.GetStatus(t.Context()); err != nil || len(status.Drains) != 1 || !status.Drains[0].Forwarding {
+		t.Errorf("GetStatus = %+v, %v; expected a drain that forwards", status, err)
+	}
+}
+
+func TestSimultaneousAutoMovesMakeOneChange(t *testing.T) {
+	relays, laptop, _ := startChat(t, 3)
+	devices := []*testDevice{laptop, laptop.linkSibling(), laptop.linkSibling()}
+	planAutoMove(t, []string{"relay2.test", "relay3.test"}, devices...)
+	passSpread(relays)
+	// Each device stops after its last merge, until all have proposed a change.
+	var proposals, syncs sync.WaitGroup
+	proposals.Add(len(devices))
+	for _, device := range devices {
+		arrive := sync.OnceFunc(proposals.Done)
+		device.Options.OnEvent = func(event profile.Event) {
+			if _, isProposal := event.(move.ChangeProposed); isProposal {
+				arrive()
+				proposals.Wait()
+			}
+		}
+		syncs.Go(func() {
+			defer arrive()
+			if err := device.Sync(t.Context()); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	syncs.Wait()
+	syncDevices(devices...)
+	for _, device := range devices {
+		if addresses, err := device.ListAddresses(); err != nil || len(addresses) != 1 || device.countAutomaticChanges() != 1 {
+			t.Errorf("ListAddresses = %v, %v after %d automatic changes; expected one of each", addresses, err, device.countAutomaticChanges())
+		}
+	}
+}
+
+func TestAutoMoveTriesTheNextTargetAndReportsIfAllRefuse(t *testing.T) {
+	relays, alice, _ := startChat(t, 3)
+	planAutoMove(t, []string{"relay2.test", "relay3.test"}, alice)
+	last := alice.requireAutoMoves(automove.StatePlanned)[0].Targets[1]
+	for index := 1; index < 3; index++ {
+		announceClosing(t, relays, index)
+	}
+	passSpread(relays)
+	syncInTurn(alice)
+	if planned := alice.requireAutoMoves(automove.StatePlanned)[0]; planned.Problem == "" {
+		t.Errorf("the move is %+v, expected the refusals as its problem", planned)
+	}
+	_, err := relays.Server(slices.Index([]string{"relay1.test", "relay2.test", "relay3.test"}, last)).SetShutdown(t.Context(), nil)
+	requireNoError(t, err)
+	syncInTurn(alice)
+	alice.requireDomains(last)
+}
+
+func TestAutoMoveIsCancelled(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		cancel   func(t *testing.T, sibling *testDevice) error
+		expected string
+	}{
+		"by a withdrawal": {func(t *testing.T, sibling *testDevice) error {
+			_, err := sibling.relays.Server(0).SetShutdown(t.Context(), nil)
+			return err
+		}, "relay1.test"},
+		"by a sibling's move": {func(t *testing.T, sibling *testDevice) error {
+			_, err := sibling.Move(t.Context(), "relay3.test", move.Options{})
+			return err
+		}, "relay3.test"},
+		"by a sibling's setting": {func(t *testing.T, sibling *testDevice) error {
+			isShared, err := sibling.SetAutoMove(t.Context(), false)
+			if !isShared {
+				t.Error("SetAutoMove has not shared the setting")
+			}
+			return err
+		}, "relay1.test"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			relays, laptop, _ := startChat(t, 3)
+			phone := laptop.linkSibling()
+			planAutoMove(t, []string{"relay2.test"}, phone, laptop)
+			planned := laptop.requireAutoMoves(automove.StatePlanned)[0]
+			requireNoError(t, test.cancel(t, phone))
+			passSpread(relays)
+			if err := laptop.replaceAddress(t.Context(), planned.Address); !errors.Is(err, errNotDue) {
+				t.Errorf("replaceAddress returned %v, expected errNotDue", err)
+			}
+			laptop.requireDomains(test.expected)
+			laptop.requireAutoMoves()
+		})
+	}
+}
+
+func TestNoticeMailAloneMovesNobody(t *testing.T) {
+	relays, alice, _ := startChat(t, 2)
+	mailbox := alice.getFirstLogin().Address
+	requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
+		return alice.saveNotice(tx, mailbox, &api.ShutdownNotice{Date: relays.Clock().Now(), SuggestedRelays: []string{"relay2.test"}})
+	}))
+	relays.Stop(0)
+	passSpread(relays)
+	if err := alice.Sync(t.Context()); err == nil {
+		t.Error("Sync has succeeded without a relay")
+	}
+	alice.requireDomains("relay1.test")
+	alice.requireAutoMoves()
+}
+
+func TestDeadRelayIsReplacedAfterAPartnerReportsThreeDays(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	alice := createTestDevice(t, relays, 0)
+	relays.Clock().Jump(25 * time.Hour) // The device reads the partners once a day.
+	relays.Reconfigure(0, func(config *relay.Config) { config.PartnerRelays = []string{"relay2.test"} })
+	relays.Reconfigure(1, func(config *relay.Config) { config.PartnerRelays = []string{"relay1.test"} })
+	syncInTurn(alice)
+	relays.Stop(0)
+	for range 2 {
+		if err := alice.Sync(t.Context()); err == nil {
+			t.Fatal("Sync has succeeded, expected the failure of relay1.test")
+		}
+		before, err := relays.API().GetOutage(t.Context(), "relay2.test", "relay1.test")
+		requireNoError(t, err)
+		relays.Clock().Jump(2 * 24 * time.Hour)
+		relays.WaitUntil("the partner reports the outage", func() bool {
+			report, err := relays.API().GetOutage(t.Context(), "relay2.test", "relay1.test")
+			return err == nil && time.Duration(report.Duration-before.Duration) > 40*time.Hour
+		})
+	}
+	alice.requireAutoMoves(automove.StatePlanned)
+	syncInTurn(alice)
+	alice.requireDomains("relay2.test")
+	if status, err := alice.GetStatus(t.Context()); err != nil || len(status.Drains) != 1 {
+		t.Errorf("GetStatus = %+v, %v; expected the drain of the dead address", status, err)
+	}
+}
