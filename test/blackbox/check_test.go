@@ -110,11 +110,10 @@ func checkStatus(h *history, v *verdict) {
 }
 
 // checkDelivery compares each mailbox with what relays accepted for it and for
-// the addresses that drain to it. Payloads that were cancelled before their release are unexpected.
+// the addresses that drain to it. Cancelled and replaced payloads are unexpected.
 func checkDelivery(h *history, v *verdict) {
-	expected, isOptional := map[string]map[storedMail]bool{}, map[string]bool{}
+	expected := map[string]map[storedMail]bool{}
 	for _, mail := range h.Mail {
-		isOptional[mail.Label] = mail.IsOptional
 		for _, recipient := range mail.Recipients {
 			key := storedMail{Label: mail.Label}
 			if mail.IsUpdate {
@@ -144,7 +143,7 @@ func checkDelivery(h *history, v *verdict) {
 				v.counts["exception: an update went around a forwarding loop once"]++
 				continue
 			}
-			v.expect(check, copyCounts[message] == 1 || copyCounts[message] == 0 && isOptional[message.Label], "%s has %d copies of %+v", address, copyCounts[message], message)
+			v.expect(check, copyCounts[message] == 1, "%s has %d copies of %+v", address, copyCounts[message], message)
 		}
 	}
 }

@@ -92,8 +92,6 @@ type acceptedMail struct {
 	Label      string
 	Recipients []string
 	IsUpdate   bool
-	// IsOptional marks an update that was superseded or cancelled after its release may have begun.
-	IsOptional bool
 	// Domain accepted the message at AcceptedAt. Both are zero for an update.
 	Domain     string
 	AcceptedAt time.Time

@@ -134,10 +134,5 @@ func (r *run) deliverToLostAccounts() error {
 	if err := waitUntil(func() error { return r.readFinalMailboxes(owners) }); err != nil {
 		return err
 	}
-	// Like an online device, the mover repeats the upload without recipients. The holder would otherwise retry after 6 hours.
-	upload.Groups = nil
-	if _, err := sender.putUpload(upload); err != nil {
-		return err
-	}
 	return r.waitForDelivery(owners)
 }

@@ -32,17 +32,17 @@ func (n *localNetwork) newMover(name, domain string) mover {
 	return mover{login, &n.newAPIClient(login.Address.String()).client}
 }
 
-// putUpload repeats the request until it succeeds, and returns the status of its version.
-func (m mover) putUpload(upload api.Upload) (status api.UploadStatus, err error) {
+// putUpload repeats the request until the holder has stored it, or has refused its IfStored.
+func (m mover) putUpload(upload api.Upload) (isStored bool, err error) {
 	defer m.transport.CloseIdleConnections()
 	err = waitUntil(func() error {
-		list, err := api.NewClient(m.transport.Transport).PutUpload(context.Background(), m.login, upload)
-		if err == nil {
-			status = list.Uploads[len(list.Uploads)-1]
+		_, err := api.NewClient(m.transport.Transport).PutUpload(context.Background(), m.login, upload)
+		if isStored = err == nil; upload.IfStored != nil && api.HasCode(err, api.CodeConflict) {
+			return nil
 		}
 		return err
 	})
-	return status, err
+	return isStored, err
 }
 
 // waitForDeferrals waits until the holder still has expectedCount recipients, all of them deferred.
@@ -85,44 +85,57 @@ func (n *localNetwork) sendUploads(ctx context.Context, random *rand.Rand, domai
 	return nil
 }
 
-// sendRevisedUpload returns the updates that the recipients may get.
+// sendRevisedUpload returns the updates that each of their recipients must get once. No other may arrive.
 func (m mover) sendRevisedUpload(random *rand.Rand, label string) ([]acceptedMail, error) {
+	const (
+		extend = iota
+		supersede
+		cancel
+		amend
+		actionCount = amend + 2 // The last one repeats the upload.
+	)
 	first := acceptedMail{Label: label, Recipients: pickMailboxes(random, 8), IsUpdate: true}
 	hold := pickDuration(random, 80*time.Millisecond)
 	upload := buildUpload(label, first.Recipients, hold)
 	if random.IntN(2) == 0 {
 		upload.RecordRelays = faultFreeDomains[:api.LeaseRelayCount]
 	}
-	initial, action := upload, random.IntN(4)
-	if action == 0 {
-		// The second request adds the other half of the recipients.
+	second, newer := first, relaytest.ReviseUpload(upload, release.Release{Reference: release.Reference{Version: 2}})
+	second.Label = label + ".2"
+	newer.Groups[0].Payload = buildLabeledPacket(payloadTag, second.Label)
+	initial, action := upload, random.IntN(actionCount)
+	switch action {
+	case extend: // The second request adds the other half of the recipients.
 		initial.Groups = slices.Clone(upload.Groups)
 		initial.Groups[0].Recipients = initial.Groups[0].Recipients[:len(first.Recipients)/2]
+	case supersede:
+		initial.Hold = api.Duration(api.MaxHold)
 	}
 	if _, err := m.putUpload(initial); err != nil {
 		return nil, err
 	}
 	time.Sleep(hold / 2)
 	switch action {
-	case 1: // A newer version supersedes it.
-		second := first
-		second.Label, first.IsOptional = label+".2", true
-		upload = relaytest.ReviseUpload(upload, release.Release{Reference: release.Reference{Version: 2}})
-		upload.Groups[0].Payload = buildLabeledPacket(payloadTag, second.Label)
+	case supersede: // Both versions become due together, and the holder must send only the newer.
+		if _, err := m.putUpload(newer); err != nil {
+			return nil, err
+		}
 		_, err := m.putUpload(upload)
-		return []acceptedMail{first, second}, err
-	case 2: // All recipients are skipped.
+		return []acceptedMail{second}, err
+	case cancel, amend: // The request races with the release, and its reply says which has won.
 		var tags []release.Tag
 		for _, recipient := range upload.Groups[0].Recipients {
 			tags = append(tags, recipient.Tag)
 		}
 		upload = relaytest.ReviseUpload(upload, release.Release{Reference: release.Reference{Version: 1}, Revision: 1, Skip: release.NewTagSet(tags)})
-		upload.Groups, first.IsOptional = nil, true
-		status, err := m.putUpload(upload)
-		if status.LeaseCount == 0 {
-			return nil, err
+		upload.Groups, upload.IfStored = nil, &api.UploadCounts{RecipientCount: len(tags)}
+		if isCancelled, err := m.putUpload(upload); !isCancelled {
+			return []acceptedMail{first}, err
+		} else if action == cancel {
+			return nil, nil
 		}
-		return []acceptedMail{first}, err
+		_, err := m.putUpload(newer)
+		return []acceptedMail{second}, err
 	default: // A repetition must not cause a second copy.
 		_, err := m.putUpload(upload)
 		return []acceptedMail{first}, err

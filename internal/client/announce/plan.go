@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/format/cert"
@@ -166,7 +165,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 			// Holders of older versions learn of the skipped addresses from the release record.
 			needsVersion := status == nil && (hold > 0 || slices.ContainsFunc(e.ListOlderHeld(answers), step.Skip.Contains))
 			hasOldSkip := status != nil && !slices.Equal(status.Skip, step.Skip) && !assessment.IsComplete()
-			if len(step.Missing) == 0 && !needsVersion && !isOutdated && !holdsSkipped && !hasOldSkip && (index > 0 || !assessment.needsRetry(status)) {
+			if len(step.Missing) == 0 && !needsVersion && !isOutdated && !holdsSkipped && !hasOldSkip {
 				continue
 			}
 		case status != nil && status.RecipientCount > 0 && (isOutdated || holdsSkipped):
@@ -192,21 +191,6 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 		plan.Sources = sources
 	}
 	return plan
-}
-
-// needsRetry reports whether the holder of status waits hours between its attempts for a pending
-// contact whose relay defers the update. Repeating the upload shortens the next wait.
-func (s *Assessment) needsRetry(status *api.UploadStatus) bool {
-	if status == nil || time.Duration(status.OverdueBy) < longOutage {
-		return false
-	}
-	isDeferred := map[address.Address]bool{}
-	for _, exception := range status.Exceptions {
-		isDeferred[exception.Address] = !exception.Refused
-	}
-	return slices.ContainsFunc(s.pending, func(contact pendingContact) bool {
-		return slices.ContainsFunc(contact.targets, func(target Target) bool { return isDeferred[target.Address] })
-	})
 }
 
 // PlanFirstRelease returns the Revision and Skip that the first upload of a version has,

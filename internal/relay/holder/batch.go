@@ -32,6 +32,7 @@ func (s *Service) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { _ = s.expiry.Run(ctx) }) // It returns nil when ctx is done.
+	workers.Go(func() { s.pollMailboxes(ctx) })
 	slots := make(chan struct{}, maxBatches)
 	var checkAt time.Time
 	for {
@@ -257,6 +258,10 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 	if t.isDirty, err = s.refreshUpload(reader, u, t.known, now); err != nil || now.Before(u.getDueTime()) {
 		return err
 	}
+	// Beyond maxExceptions, the addresses to poll are unknown.
+	if t.entry.shouldRetry.Swap(false) || len(u.exceptions) == maxExceptions && len(u.listDeferred()) > 0 {
+		t.isDirty = u.shortenBackoff() || t.isDirty
+	}
 	u.needsReport = u.needsReport || t.memory.hasUnusedClaim
 	hasReady := u.hasReady(t.isOpen, now)
 	if !hasReady && u.isSending(now) {
@@ -331,6 +336,7 @@ func (t *task) computeWait(now time.Time) (next wait) {
 	case u.needsReport:
 		next.until = backoff
 	}
+	next.deferred = u.listDeferred()
 	for target := range u.iterateDestinations {
 		if target.ticket.IsZero() && (!t.isOpen(target.domain) || now.Before(target.retryAt)) {
 			next.addUnqueued(target)

@@ -48,6 +48,9 @@ type fixture struct {
 	// isDown is nil while all domains answer.
 	isDown                    func(domain string) bool
 	deliveryCount, batchCount int
+	// waitCauses has the local mailboxes that defer mail.
+	waitCauses map[address.Address]api.DeliveryCause
+	queryCount int
 }
 
 type recordLocation struct {
@@ -84,10 +87,8 @@ func (f *fixture) start() {
 	f.requireNoError(err)
 	f.holder, err = New(ctx, Options{
 		Domain: fixtureDomain, Store: f.store, Queue: f.queue, Records: f, GetEpoch: func() string { return "" },
-		QueryDeliveries: func(context.Context, address.Address, api.DeliveryRequest) (api.DeliveryReport, error) {
-			return api.DeliveryReport{}, nil
-		},
-		Clock: f.clock, ExpiryClock: f.clock.NewSteady(f.clock.Now().Add(-f.outageSum)), Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
+		QueryDeliveries: f.queryDeliveries,
+		Clock:           f.clock, ExpiryClock: f.clock.NewSteady(f.clock.Now().Add(-f.outageSum)), Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	})
 	f.requireNoError(err)
 	var running sync.WaitGroup
@@ -163,8 +164,28 @@ type fixtureMailboxes struct{ *fixture }
 func (m fixtureMailboxes) Deliver(_ *store.Tx, message envelope.Envelope) ([]envelope.Result, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.deliveryCount += len(message.Recipients)
-	return slices.Repeat([]envelope.Result{envelope.NewResult(250, "")}, len(message.Recipients)), nil
+	results := slices.Repeat([]envelope.Result{envelope.NewResult(250, "")}, len(message.Recipients))
+	for index, recipient := range message.Recipients {
+		if cause := m.waitCauses[recipient]; cause != "" {
+			results[index] = envelope.NewResult(450, string(cause))
+		} else {
+			m.deliveryCount++
+		}
+	}
+	return results, nil
+}
+
+func (f *fixture) queryDeliveries(_ context.Context, _ address.Address, request api.DeliveryRequest) (report api.DeliveryReport, _ error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, query := range request.Queries {
+		answer := api.DeliveryAnswer{Status: api.DeliveryAbsent, Cause: f.waitCauses[query.Address]}
+		if f.queryCount++; answer.Cause != "" {
+			answer.Status = api.DeliveryWait
+		}
+		report.Answers = append(report.Answers, []api.DeliveryAnswer{answer})
+	}
+	return report, request.Validate()
 }
 
 func formatRelay(number int) string { return fmt.Sprintf("relay%d.test", number) }

@@ -256,11 +256,6 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	}
 	u.lacksIDs = u.lacksIDs || slices.ContainsFunc(request.Groups, api.Group.LacksIDs)
 	u.addRedirects(request.Redirects, previouslyHeld)
-	for target := range u.iterateDestinations {
-		if retryAt := u.sentAt.Add(firstDayDelay); target.retryAt.After(retryAt) {
-			target.retryAt = retryAt
-		}
-	}
 	if holdEnd := now.Add(time.Duration(request.Hold)); isNew || holdEnd.Before(u.holdEnd) || addedCount > 0 && wasFinished {
 		u.uploadedAt, u.holdEnd = now, holdEnd
 	}

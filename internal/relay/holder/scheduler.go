@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unique"
 
@@ -38,6 +39,9 @@ type entry struct {
 	blockedBy []string
 	// unqueued is counted in scheduler.unqueuedCounts.
 	unqueued []domainCount
+	// deferred has the addresses that are polled. shouldRetry is set if one of them may receive now.
+	deferred    []unique.Handle[address.Address]
+	shouldRetry atomic.Bool
 }
 
 // scheduler orders the entries without a timer or a goroutine for any of them. An
@@ -160,6 +164,8 @@ type wait struct {
 	isSending bool
 	// unqueued has the due recipients whose domain is down, is behind or has deferred them.
 	unqueued []domainCount
+	// deferred has the recipients whose backoff ends if their mailbox returns.
+	deferred []unique.Handle[address.Address]
 }
 
 func (w wait) isFinished() bool { return w.until.IsZero() && len(w.domains) == 0 }
@@ -169,6 +175,7 @@ func (s *scheduler) release(taken *entry, next wait) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replaceUnqueued(taken, next.unqueued)
+	taken.deferred = next.deferred
 	if next.isSending {
 		s.sending[taken.owner] = taken
 	} else if s.sending[taken.owner] == taken {

@@ -38,8 +38,10 @@ const (
 	unleasedStandbyRounds = 7
 	// maxRetryDelay bounds the backoff for refused recipients and for reports.
 	maxRetryDelay = 6 * time.Hour
-	// firstDayDelay bounds it on the first day, and while a device repeats the upload.
+	// firstDayDelay bounds it on the first day, and for a deferred recipient whose mailbox is not missing.
 	firstDayDelay = 25 * time.Minute
+	// mailboxPollInterval separates the queries for missing mailboxes. Two fit into the deadline for reach.
+	mailboxPollInterval = 10 * time.Minute
 	// batchInterval aligns the work that nobody waits for, so that the uploads of a
 	// busy relay share record requests and commits.
 	batchInterval = 5 * time.Second
@@ -47,7 +49,7 @@ const (
 
 // timers are the durations that need a minimum in real time on a clock that runs
 // fast, because sockets and disks do not. On the system clock they are the constants.
-type timers struct{ round, lease, takeover, forcedRelease, deferral, deferralStep time.Duration }
+type timers struct{ round, lease, takeover, forcedRelease, deferral, deferralStep, mailboxPoll time.Duration }
 
 func newTimers(timeSource *clock.Clock) timers {
 	realSecond := time.Duration(float64(time.Second) * timeSource.Scale())
@@ -58,6 +60,7 @@ func newTimers(timeSource *clock.Clock) timers {
 	return timers{
 		round: round, lease: lease, takeover: max(TakeoverTimeout, 2*lease),
 		forcedRelease: scaleTimeout(forcedReleaseTimeout), deferral: scaleTimeout(deferralTimeout), deferralStep: scaleTimeout(deferralStep),
+		mailboxPoll: scaleTimeout(mailboxPollInterval),
 	}
 }
 

@@ -1,0 +1,99 @@
+package holder
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+	"unique"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/counter"
+)
+
+// A relay defers an update to a missing mailbox, because it cannot tell a deleted account from one that
+// it has lost. Retrying takes a lease per upload, so it backs off for hours. Instead, the holder queries
+// each such address once for all uploads, and ends the backoff of those whose recipient can receive.
+
+var polledCount = counter.New("release_polled", "Addresses of deferred updates that a holder has queried.")
+
+// listDeferred returns the recipients that a destination has deferred, if the next retry is over firstDayDelay after the last.
+func (u *upload) listDeferred() (deferred []unique.Handle[address.Address]) {
+	if len(u.exceptions) == 0 {
+		return nil
+	}
+	for target := range u.iterateDestinations {
+		if target.retryAt.Sub(u.sentAt) <= firstDayDelay {
+			continue
+		}
+		for _, held := range target.recipients {
+			if failure, found := u.exceptions[held.getDeliveryTag()]; found && !failure.Refused {
+				deferred = append(deferred, unique.Make(failure.Address))
+			}
+		}
+	}
+	return deferred
+}
+
+// shortenBackoff limits the wait of every destination to firstDayDelay, and reports whether that changed u.
+func (u *upload) shortenBackoff() (hasChanged bool) {
+	for target := range u.iterateDestinations {
+		if retryAt := u.sentAt.Add(firstDayDelay); target.retryAt.After(retryAt) {
+			target.retryAt, hasChanged = retryAt, true
+		}
+	}
+	return hasChanged
+}
+
+// listDeferred returns the distinct deferred addresses of all entries, sorted by domain.
+func (s *scheduler) listDeferred() (addresses []address.Address) {
+	isListed := map[unique.Handle[address.Address]]bool{}
+	s.mutex.Lock()
+	for _, found := range s.entries {
+		for _, deferred := range found.deferred {
+			if !isListed[deferred] {
+				isListed[deferred], addresses = true, append(addresses, deferred.Value())
+			}
+		}
+	}
+	s.mutex.Unlock()
+	slices.SortFunc(addresses, func(a, b address.Address) int { return strings.Compare(a.Domain(), b.Domain()) })
+	return addresses
+}
+
+// wakeDeferred ends the backoff of the entries that have a deferred address in mayReceive.
+func (s *scheduler) wakeDeferred(mayReceive map[address.Address]bool, now time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, found := range s.entries {
+		if slices.ContainsFunc(found.deferred, func(deferred unique.Handle[address.Address]) bool { return mayReceive[deferred.Value()] }) {
+			found.shouldRetry.Store(true)
+			s.advanceEntry(found, roundUp(now, batchInterval))
+		}
+	}
+}
+
+// pollMailboxes runs until ctx is done.
+func (s *Service) pollMailboxes(ctx context.Context) {
+	for s.clock.Sleep(ctx, s.timers.mailboxPoll) == nil {
+		mayReceive := map[address.Address]bool{}
+		for addresses := range slices.Chunk(s.scheduler.listDeferred(), api.MaxDeliveryDomains) {
+			var request api.DeliveryRequest
+			for _, mailbox := range addresses {
+				// No delivery has the ID, so the answer describes the mailbox.
+				request.Queries = append(request.Queries, api.DeliveryQuery{Address: mailbox, IDs: []api.DeliveryID{{1}}})
+			}
+			polledCount.Add(len(addresses))
+			report, _ := s.options.QueryDeliveries(ctx, address.UpdateSender(s.options.Domain), request) // The next poll asks again.
+			for index, answers := range report.Answers {
+				if answer := answers[0]; answer.Status != api.DeliveryRetryAfter && answer.Cause != api.CauseNoMailbox && answer.Cause != api.CauseDomainDown {
+					mayReceive[addresses[index]] = true
+				}
+			}
+		}
+		if len(mayReceive) > 0 {
+			s.scheduler.wakeDeferred(mayReceive, s.clock.Now())
+		}
+	}
+}

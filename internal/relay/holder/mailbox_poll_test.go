@@ -1,0 +1,77 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+)
+
+// putDeferredUploads stores uploads for the same local recipients, whose mailboxes defer them for cause.
+func (f *fixture) putDeferredUploads(uploadCount, recipientCount int, cause api.DeliveryCause) {
+	f.waitCauses = map[address.Address]api.DeliveryCause{}
+	for index := range recipientCount {
+		f.waitCauses[formatOwner(1000+index)] = cause
+	}
+	for number := range uploadCount {
+		upload := f.buildUpload(number, recipientCount, time.Second)
+		for index := range recipientCount {
+			upload.Groups[0].Recipients[index].Address = formatOwner(1000 + index)
+		}
+		_, err := f.holder.Put(f.t.Context(), formatOwner(number), upload)
+		f.requireNoError(err)
+	}
+}
+
+// openMailbox returns the number of addresses that the holder has queried.
+func (f *fixture) openMailbox(mailbox address.Address) (queryCount int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.waitCauses, mailbox)
+	return f.queryCount
+}
+
+// waitForLease returns shortly after the next attempt of the first upload, when the longest backoff lies ahead.
+func (f *fixture) waitForLease() {
+	for leaseCount := f.getStatus(0).LeaseCount; f.getStatus(0).LeaseCount == leaseCount; {
+		time.Sleep(time.Minute)
+	}
+	time.Sleep(time.Minute)
+}
+
+func TestDeferredRecipientIsReachedInTimeAfterTheFirstDay(t *testing.T) {
+	for name, test := range map[string]struct {
+		cause     api.DeliveryCause
+		restarted bool
+	}{"lost account": {api.CauseNoMailbox, false}, "lost account and restart": {api.CauseNoMailbox, true}, "full mailbox": {api.CauseMailboxFull, false}} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				f.putDeferredUploads(1, 2, test.cause)
+				time.Sleep(25 * time.Hour)
+				if f.waitForLease(); test.restarted {
+					f.stop()
+					f.start()
+				}
+				f.openMailbox(formatOwner(1001))
+				if time.Sleep(30 * time.Minute); f.countDeliveries() != 1 {
+					t.Errorf("%d updates are delivered 30 minutes after the mailbox has returned, expected 1", f.countDeliveries())
+				}
+			})
+		})
+	}
+}
+
+func TestDeletedAccountCostsOneQueryPerPollForAllUploads(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const uploadCount, duration = 5, 12 * time.Hour
+		f.putDeferredUploads(uploadCount, 1, api.CauseNoMailbox)
+		time.Sleep(25 * time.Hour)
+		leaseCount, queryCount := f.getStatus(0).LeaseCount, f.openMailbox("")
+		time.Sleep(duration)
+		leaseCount, queryCount = f.getStatus(0).LeaseCount-leaseCount, f.openMailbox("")-queryCount
+		if maxLeases, maxQueries := int(duration/maxRetryDelay), int(duration/mailboxPollInterval); leaseCount > maxLeases || queryCount > maxQueries {
+			t.Errorf("%v took %d leases per upload and %d queries, expected at most %d and %d", duration, leaseCount, queryCount, maxLeases, maxQueries)
+		}
+	})
+}
