@@ -35,6 +35,10 @@ A Raft configuration change to one voter would work, but the log would have to b
 afterwards anyway. Instead a peer retires durably, unless it has seen a later term. From then on
 every majority includes the remaining node, so its log has every confirmed write.
 
+At first a peer stopped as soon as it had answered. If both answers were lost, the leader could not know that it was the last node, and none served.
+Going on without an answer could split the relay, and a peer that takes its retirement back when the leader greets it again could do so for a delayed greeting.
+So a retired peer now leaves Raft but keeps answering, also after a restart, until a second call tells it to stop.
+
 ## A growing relay
 
 Every node waited for both peers after a start, so node 1 could not restart before the others

@@ -18,6 +18,14 @@ const (
 	maxCallBytes = 16 << 20
 )
 
+// errNoAnswer means that the other node may have served the call.
+var errNoAnswer = errors.New("has not answered")
+
+// callRefusal is the error of the other node's handler.
+type callRefusal string
+
+func (r callRefusal) Error() string { return string(r) }
+
 // CallHandler serves one kind of call from another node.
 type CallHandler func(ctx context.Context, request json.RawMessage) (reply any, err error)
 
@@ -57,9 +65,9 @@ func (n *Node) Call(ctx context.Context, id uint64, name string, request, reply 
 	}
 	switch {
 	case err != nil:
-		return fmt.Errorf("node %d (does it run this version?): %w", id, err)
+		return fmt.Errorf("node %d %w (does it run this version?): %w", id, errNoAnswer, err)
 	case answer.Error != "":
-		return fmt.Errorf("node %d: %s", id, answer.Error)
+		return fmt.Errorf("node %d: %w", id, callRefusal(answer.Error))
 	}
 	return nil
 }
@@ -93,9 +101,8 @@ func (n *Node) serveCall(connection net.Conn) error {
 		answer = callMessage{Error: cmp.Or(err.Error(), "failed")}
 	}
 	err = stream.sendJSON(answer)
-	// A retired node stops only after it has answered that call. Without the answer, the leader would not take over.
-	if reason := n.GetMembership().Retirement; reason != "" && request.Name == callRetire {
-		n.cancel(errors.New(reason))
+	if membership := n.GetMembership(); membership.Retirement != "" && !membership.AwaitsStop && (request.Name == callRetire || request.Name == callStopRetired) {
+		n.cancel(errors.New(membership.Retirement))
 	}
 	return err
 }

@@ -7,10 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"go.etcd.io/raft/v3"
-
-	"example.org/vostok/internal/relay/store"
 )
 
 // The operator's commands. Each refuses to end the majority or to split the relay.
@@ -19,6 +15,7 @@ import (
 const (
 	callPrepareSecret = "prepare-secret"
 	callRetire        = "retire"
+	callStopRetired   = "stop-retired"
 	callSkipPeer      = "skip-peer"
 	callCheckComplete = "check-complete"
 	// callVerifyStore has no timeout, since it reads the whole store.
@@ -31,6 +28,7 @@ func (n *Node) listCommandHandlers() map[string]CallHandler {
 	return map[string]CallHandler{
 		callPrepareSecret: NewCallHandler(n.prepareSecret),
 		callRetire:        NewCallHandler(n.retire),
+		callStopRetired:   NewCallHandler(n.stopRetired),
 		callSkipPeer:      NewCallHandler(n.skipPeer),
 		callCheckComplete: NewCallHandler(n.checkComplete),
 		callVerifyStore:   NewCallHandler(n.findRepairableDamage),
@@ -68,7 +66,7 @@ func (n *Node) Replace(ctx context.Context, id uint64, address string, policy Lo
 	}
 	if n.GetStatus().Nodes[id-1].Role != RoleUnreachable {
 		// If this fails, the old machine keeps running, and is refused.
-		_ = n.Call(ctx, id, callRetire, retirement{Reason: describeReplacement(id, address)}, nil)
+		_ = n.Call(ctx, id, callRetire, retirement{Reason: describeReplacement(id, address), IsFinal: true}, nil)
 	}
 	if err := n.updateMembership(func(m *Membership) { m.Members, m.Secret, m.NextSecret = next.Members, next.Secret, nil }); err != nil {
 		return Membership{}, err
@@ -136,79 +134,6 @@ func (n *Node) prepareSecret(_ context.Context, secret []byte) (struct{}, error)
 	return struct{}{}, n.updateMembership(func(m *Membership) { m.NextSecret = secret })
 }
 
-// retirement asks a node to stop, and never to start again.
-type retirement struct {
-	Reason string `json:"reason"`
-	// MaxTerm, unless 0, makes a node in a later term refuse.
-	MaxTerm uint64 `json:"max_term,omitempty"`
-}
-
-func (n *Node) retire(_ context.Context, request retirement) (_ struct{}, refusal error) {
-	err := n.call(func(l *loop) error {
-		if err := l.processReady(); err != nil {
-			return err
-		}
-		if term := l.log.hardState.GetTerm(); request.MaxTerm != 0 && term > request.MaxTerm {
-			refusal = fmt.Errorf("the leader has changed (term %d, expected %d); try again", term, request.MaxTerm)
-			return nil
-		}
-		if refusal = n.updateMembership(func(m *Membership) { m.Retirement = request.Reason }); refusal == nil {
-			for _, remote := range n.peers {
-				remote.inbound.replace(nil) // Raft gets no further message.
-			}
-		}
-		return nil
-	})
-	return struct{}{}, errors.Join(err, refusal)
-}
-
-// RetirePeers stops the other nodes permanently, and returns the numbers of those
-// that it could not reach. It runs on the leader. After a success, this node's log
-// has every confirmed write, and the other two can never form a majority: close
-// the node and call [Detach].
-func (n *Node) RetirePeers(ctx context.Context, onlyIfGrowing bool) (unreachable []uint64, err error) {
-	if n.isCommandRunning.Swap(true) {
-		return nil, errCommandRunning
-	}
-	// The flag stays set after a success, since it keeps learners from getting a vote.
-	defer func() { n.isCommandRunning.Store(err == nil) }()
-	if n.state.Load().Role != RoleLeader {
-		return nil, ErrNotLeader
-	}
-	if damage, err := n.findRepairableDamage(ctx, struct{}{}); err != nil {
-		return nil, err
-	} else if damage != "" {
-		return nil, fmt.Errorf("%w on node %d, which still needs the others: %s; see `vostok relay status`", store.ErrCorrupt, n.id, damage)
-	}
-	var status raft.BasicStatus
-	var isSoleVoter bool
-	err = n.call(func(l *loop) error {
-		if l.raft != nil {
-			status, isSoleVoter = l.raft.BasicStatus(), l.isSoleVoter()
-		}
-		return nil
-	})
-	switch {
-	case err != nil:
-		return nil, err
-	case status.RaftState != raft.StateLeader:
-		return nil, ErrNotLeader
-	case onlyIfGrowing && !isSoleVoter:
-		return nil, errors.New("the relay has finished growing; see `vostok relay node shrink`")
-	}
-	request := retirement{Reason: fmt.Sprintf("this machine was removed when the relay shrank to node %d", n.id), MaxTerm: status.GetTerm()}
-	var failures []error
-	for _, id := range n.ListPeers() {
-		if err := n.Call(ctx, id, callRetire, request, nil); err != nil {
-			unreachable, failures = append(unreachable, id), append(failures, err)
-		}
-	}
-	if len(unreachable) == NodeCount-1 && !isSoleVoter {
-		return nil, fmt.Errorf("no other node has agreed to stop: %w", errors.Join(failures...))
-	}
-	return unreachable, nil
-}
-
 // ContinueWithout ends the wait of this node and its running peer for the third
 // node, whose number it returns. If the disk of either is outdated, writes that
 // only it and the third node had are lost. It returns 0 for node 1 of a growing
@@ -265,11 +190,12 @@ func (n *Node) skipPeer(_ context.Context, id uint64) (struct{}, error) {
 	})
 }
 
-// ListRunningPeers returns the other nodes that answer at their addresses. Only
-// Membership, MembershipPath and Dial are read.
+// ListRunningPeers returns the other nodes that answer at their addresses, apart from those
+// that this node has retired, which it stops. Only Membership, MembershipPath and Dial are read.
 func ListRunningPeers(ctx context.Context, options Options) (running []uint64) {
 	options.applyDefaults()
 	n := &Node{options: options, id: options.Membership.Node}
+	n.tlsConfig = n.buildTLSConfig()
 	for _, id := range n.ListPeers() {
 		connection, err := n.dialPeer(ctx, id, kindStream)
 		if err != nil {
@@ -277,7 +203,8 @@ func ListRunningPeers(ctx context.Context, options Options) (running []uint64) {
 		}
 		socket := &timeoutConn{Conn: connection, readTimeout: peerTimeout, writeTimeout: peerTimeout}
 		// A machine with another secret counts too: it may have replaced this one.
-		if err := tls.Client(socket, n.buildTLSConfig()).HandshakeContext(ctx); err == nil || errors.Is(err, errOtherSecret) {
+		err = tls.Client(socket, n.tlsConfig).HandshakeContext(ctx)
+		if errors.Is(err, errOtherSecret) || err == nil && n.Call(ctx, id, callStopRetired, describeShrink(n.id), nil) != nil {
 			running = append(running, id)
 		}
 		connection.Close()

@@ -33,13 +33,7 @@ func TestShrinkingRepairsTheRemainingCopyFirst(t *testing.T) {
 	c.waitUntilIntact(confirmed)
 	leader, _, _ := c.waitUntilRedundant()
 	c.removeFirstSegment(leader)
-	c.waitUntil("a leader has retired its peers", func() bool {
-		_, err := c.getNode(leader).RetirePeers(t.Context(), false)
-		if err != nil {
-			leader = leader%NodeCount + 1
-		}
-		return err == nil
-	})
+	leader = c.retirePeers(leader)
 	requireNoError(t, c.getNode(leader).Close())
 	c.viewDetached(leader, func(reader store.Reader) error {
 		for id, expected := range confirmed {

@@ -44,6 +44,8 @@ type cluster struct {
 	machines map[uint64]*machine
 	// blocked holds the pairs of nodes between which nothing passes.
 	blocked map[[2]uint64]bool
+	// lostAnswerCount is how many further calls to retired nodes get no answer.
+	lostAnswerCount atomic.Int32
 	// limiters bound the bytes that each node writes to the connections that it opens.
 	limiters [NodeCount + 1]atomic.Pointer[rate.Limiter]
 }
@@ -169,6 +171,16 @@ type link struct {
 	net.Conn
 	cluster *cluster
 	nodes   [2]uint64
+	isCall  atomic.Bool
+}
+
+func (l *link) Read(buffer []byte) (int, error) {
+	count, err := l.Conn.Read(buffer)
+	if c := l.cluster; l.isCall.Load() && c.lostAnswerCount.Load() > 0 && c.getNode(l.nodes[1]).GetMembership().Retirement != "" {
+		c.lostAnswerCount.Add(-1)
+		return 0, errors.New("the answer is lost")
+	}
+	return count, err
 }
 
 func (l *link) isBlocked() bool {
@@ -180,6 +192,9 @@ func (l *link) isBlocked() bool {
 func (l *link) Write(data []byte) (int, error) {
 	if l.isBlocked() {
 		return 0, errors.New("partitioned")
+	}
+	if slices.Equal(data, []byte{protocolVersion, byte(kindCall)}) {
+		l.isCall.Store(true)
 	}
 	if limiter := l.cluster.limiters[l.nodes[0]].Load(); limiter != nil {
 		// Like TCP, connections share the link packet by packet.

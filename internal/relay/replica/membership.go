@@ -49,6 +49,8 @@ type Membership struct {
 	MayHaveVoted bool `json:"may_have_voted,omitempty"`
 	// Retirement says why this machine is no longer a node, and is empty otherwise.
 	Retirement string `json:"retirement,omitempty"`
+	// AwaitsStop means that the node which has retired this one may not know that yet.
+	AwaitsStop bool `json:"awaits_stop,omitempty"`
 }
 
 // NewMembership returns the membership of node 1 in a new cluster.

@@ -111,13 +111,16 @@ type Node struct {
 	membershipMutex sync.Mutex
 	// isCommandRunning is set while this node replaces or retires others.
 	isCommandRunning atomic.Bool
+	// openRetirementTerm, unless 0, is the MaxTerm of a retirement that a peer may have stored without
+	// answering. It belongs to the command that has set isCommandRunning.
+	openRetirementTerm uint64
 
 	closeErr error // set by the Raft loop as it ends
 }
 
 // Start opens the node's store and log, and returns without waiting for a peer.
 func Start(options Options) (*Node, error) {
-	if reason := options.Membership.Retirement; reason != "" {
+	if reason := options.Membership.Retirement; reason != "" && !options.Membership.AwaitsStop {
 		return nil, errors.Join(fmt.Errorf("%s; its directory can be deleted", reason), options.Listener.Close())
 	}
 	options.applyDefaults()
