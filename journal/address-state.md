@@ -36,4 +36,7 @@ relay refused all later mail (`TestSiblingWithAFastClockRetiresNoAddress`). It n
 
 A stock relay can give no proof, so the device goes on fetching it, and sends it no more requests. For the same reason its last fetch waits for no answer on port 443.
 
-What remains: a later owner gets the old password at the last fetch, which opens nothing any more. A domain that changes hands during the 30 days is not noticed, and a stock relay's domain stays a fallback for submissions while it is fetched.
+The last fetch at first gave the old password to a server that had failed the proof, and retried a dead domain daily without one. It now asks for the proof before each login.
+Skipping that fetch for every address would lose mail at a relay that cannot give a proof, so the rule needs the address's flag and a password that has an order key.
+
+What remains: a device that has not learned of the move logs in, since a relay that has lost a current account can prove nothing either. A domain that changes hands during the 30 days is not noticed, and a stock relay's domain stays a fallback for submissions while it is fetched.

@@ -18,8 +18,9 @@ other is uploaded again. A contact can get one repeat, and no update depends on 
 
 **What the ported tests showed.**
 
-- A holder retries a deferred recipient every 6 hours after the first day, unless a device repeats the upload. The queue, which
-  had sent the announcements, retried sooner. The black-box phase for lost accounts timed out until it repeated the upload, as an online device does.
+- A holder retried a deferred recipient every 6 hours after the first day, unless a device repeated the upload. The queue, which
+  had sent the announcements, retried sooner. The black-box phase for lost accounts timed out; [the holder now polls](bugs/deferred-update-waits-six-hours.md).
 - Recipients on a relay that is down stay in the holder and not in the queue, so the backlog benchmark counts unfinished uploads.
 - An upload cannot be amended or cancelled. The black-box load now extends, supersedes, skips or repeats it.
-  A superseded version may arrive or not, because a holder waits only so long for its successor. One that is skipped before its first lease must not arrive.
+  At first a superseded version could arrive or not, which was weaker than the old check. A skip that races with the release is now conditional on `IfStored`,
+  so its reply decides, and a superseded version becomes due only after its successor is stored.

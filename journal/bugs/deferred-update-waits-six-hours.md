@@ -3,16 +3,19 @@
 **Found by** `scenarios/faults`, seed 1, in two of about 100 runs.
 
 **How it showed.** A relay lost a new account with its disk, and deferred the update until the owner's next login, ten days later.
-The holder had tried minutes before that login, and the run ended without the update, although the mover's devices were online.
+The holder had tried minutes before that login, and the run ended without the update.
 
-**Cause.** After the first day, a holder backs off for six hours.
+**Cause.** After the first day, a holder backs off for six hours, because a relay defers updates to deleted accounts too.
 
-**Fix.** A repeated upload limits the wait to 25 minutes from the last attempt. A device repeats the upload, without recipients,
-at each check while a pending contact is deferred and the holder has been overdue for a day.
+| Option | Outcome |
+|---|---|
+| Retry every 25 minutes for 30 days | Most uploads name a deleted account, and would take about 1,700 leases instead of under 200 |
+| An online device repeats the upload, which shortens the wait | The first fix. With all devices off, the wait remained six hours. |
+| The destination tells the senders when an account returns | Not built. It would have to keep who has written to missing addresses. |
+| The holder queries the deferred addresses every 10 minutes | Chosen. It replaces the repeated upload. |
 
-**Rejected.** Retrying every 25 minutes for 30 days in any case. A relay also defers updates to deleted accounts, so most uploads would
-take about 1,700 leases instead of under 200. While all of the mover's devices are off, the wait therefore remains six hours.
+**Cost.** One query per distinct address and poll, however many uploads name it, without a lease, a record operation or a commit, and 8 bytes of memory
+per deferred recipient. A recipient who is deferred for another reason, such as a full mailbox, is retried every 25 minutes.
 
-**Test.** `TestOnlineDeviceShortensTheBackoffOfADeferredUpdate`.
-
-**Cost.** For an account with such a contact, one small upload per online device every 15 minutes, and one lease every 25.
+**Tests.** `TestLostAccountGetsTheUpdateWhileTheMoverIsOffline`, `TestDeferredRecipientIsReachedInTimeAfterTheFirstDay`,
+`TestDeletedAccountCostsOneQueryPerPollForAllUploads`, and the phase "lost accounts" of `test/blackbox`.

@@ -16,8 +16,10 @@ func (c *Client) syncClosingMailbox(ctx context.Context, mailbox store.Mailbox, 
 	if err != nil || !attempt.PostponedUntil.IsZero() {
 		return attempt.PostponedUntil, err
 	}
-	reader, err := c.fetchMailbox(ctx, mailbox, func(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
-		reader, err := open(ctx, mailbox)
+	reader, err := c.fetchMailbox(ctx, mailbox, func(ctx context.Context, mailbox store.Mailbox) (reader *mailboxReader, err error) {
+		if err = attempt.VerifyRelay(ctx, mailbox.Password); err == nil {
+			reader, err = open(ctx, mailbox)
+		}
 		if err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrDatabase) {
 			err = errors.Join(err, attempt.RecordLoginFailure(ctx, err))
 		}

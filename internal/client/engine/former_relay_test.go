@@ -88,6 +88,15 @@ func TestLaterOwnerOfAFormerDomainGetsNoList(t *testing.T) {
 	if status := relays.GetStatus(1); status.Drains != 0 {
 		t.Errorf("the later owner has %d drains, expected 0", status.Drains)
 	}
+	requireNoLogin(t, relays, former)
+}
+
+// requireNoLogin fails if relay 1, which creates an account at its first login, has got the password of former.
+func requireNoLogin(t *testing.T, relays *relaytest.Network, former profile.Address) {
+	t.Helper()
+	if info, err := relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: server.AccountShow}); err == nil {
+		t.Errorf("the later owner has the account %+v, expected no login", info)
+	}
 }
 
 // restartWithEmptyStore gives the domain of a stopped relay to a new server.
@@ -110,7 +119,7 @@ func TestDeviceThatMissedTheWholeDrainGivesALaterOwnerNoList(t *testing.T) {
 		} {
 			t.Run(returning+"/"+firstCall, func(t *testing.T) {
 				relays, _, bob := startChat(t, 3)
-				sibling := bob.linkSibling()
+				former, sibling := bob.getFirstLogin().Address, bob.linkSibling()
 				syncDevices(sibling, bob)
 				bob.moveTo(2)
 				device := sibling
@@ -133,6 +142,9 @@ func TestDeviceThatMissedTheWholeDrainGivesALaterOwnerNoList(t *testing.T) {
 				requireNoError(t, err)
 				if drainCount := relays.GetStatus(1).Drains; drainCount != 0 || len(status.Drains) != 0 || status.Addresses[0].Domain() != relays.Domain(2) {
 					t.Errorf("the later owner has %d drains, expected 0; the device has the addresses %v and the drains %+v", drainCount, status.Addresses, status.Drains)
+				}
+				if returning != "uninformed sibling" { // For that one it is the current relay.
+					requireNoLogin(t, relays, former)
 				}
 			})
 		}

@@ -79,6 +79,11 @@ func (d Drain) computeRetirementTime(force bool, now time.Time) time.Time {
 	return d.At.Add(drainBackoff.ComputeBound(d.Failure.Count - 1))
 }
 
+// IsAccountUnknown reports whether err, the answer to a posted order, says that the server does not know the account or the request.
+func IsAccountUnknown(err error) bool {
+	return errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeNotFound) || api.HasCode(err, api.CodeInvalidRequest)
+}
+
 // applyRetirementReply also takes it as final if the server at the domain does not know the account or the request.
 func (d *Drain) applyRetirementReply(reply DrainReply, now time.Time) {
 	err := reply.Err
@@ -86,7 +91,7 @@ func (d *Drain) applyRetirementReply(reply DrainReply, now time.Time) {
 		*d = Drain{At: now, Receipt: reply.Status.Position} // The drain starts again.
 		return
 	}
-	if d.At = now; err == nil || errors.Is(err, api.ErrUnsupported) || api.HasCode(err, api.CodeNotFound) || api.HasCode(err, api.CodeInvalidRequest) {
+	if d.At = now; err == nil || IsAccountUnknown(err) {
 		d.Receipt, d.IsDue, d.Unanswered, d.Failure, d.LastFetch = reply.Status.Position, false, 0, DrainFailure{}, FetchFailures{}
 		return
 	}

@@ -42,8 +42,7 @@ func expireDrains(tx *store.Tx, a *announce.Account, now time.Time) (hasChanged 
 			if err != nil {
 				return false, err
 			}
-			isVostokRelay := drain.HasAnswered() || relay.Epoch != "" ||
-				slices.ContainsFunc(a.State.Changes, func(change account.Change) bool { return change.Flags[owner] })
+			isVostokRelay := drain.HasAnswered() || relay.Epoch != "" || WasFlagged(a, owner)
 			if isOverdue {
 				drain.ApplyOverdue(removal, isVostokRelay)
 			} else if !isVostokRelay {
@@ -58,6 +57,11 @@ func expireDrains(tx *store.Tx, a *announce.Account, now time.Time) (hasChanged 
 		}
 	}
 	return hasChanged, nil
+}
+
+// WasFlagged reports whether any version of the list has flagged owner.
+func WasFlagged(a *announce.Account, owner profile.Address) bool {
+	return slices.ContainsFunc(a.State.Changes, func(change account.Change) bool { return change.Flags[owner] })
 }
 
 // findRemoval returns the last change that has removed owner. An address that a merge has pushed

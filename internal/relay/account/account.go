@@ -185,7 +185,7 @@ func (s *Service) setPassword(ctx context.Context, account *Account, password st
 // Register is Create for an operator: it passes no Gate, and hashes outside the
 // transaction, where a slow hash would delay all other writes.
 func (s *Service) Register(ctx context.Context, owner address.Address, password string) error {
-	account, err := s.buildAccount(ctx, owner, password, isGenerated(password))
+	account, err := s.buildAccount(ctx, owner, password, drainorder.IsGeneratedPassword(password))
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/drainorder"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -121,7 +122,7 @@ func (s *Service) CheckAccess(reader store.Reader, owner address.Address) error 
 // guesses it, and its owner may share an IP address with a guesser.
 func (s *Service) admitLogin(ctx context.Context, expected verifier, password string) error {
 	err := s.gate.AdmitLogin(ctx)
-	if err != nil && expected.scheme == schemeSHA256 && isGenerated(password) && s.hasher.checkPassword(ctx, expected, password) == nil {
+	if err != nil && expected.scheme == schemeSHA256 && drainorder.IsGeneratedPassword(password) && s.hasher.checkPassword(ctx, expected, password) == nil {
 		return nil
 	}
 	return err
@@ -132,7 +133,7 @@ func (s *Service) admitLogin(ctx context.Context, expected verifier, password st
 // Each client has one check at a time. Its parallel guesses therefore all count
 // against its limit, and its slow hashes take turns with those of other clients.
 func (s *Service) checkPassword(ctx context.Context, account *Account, password string) error {
-	needsRehash := (account.verifier.scheme == schemeSHA256) != isGenerated(password)
+	needsRehash := (account.verifier.scheme == schemeSHA256) != drainorder.IsGeneratedPassword(password)
 	unlock, err := s.clients.lock(ctx, account.verifier.scheme != schemeSHA256)
 	if err != nil {
 		return err
@@ -147,7 +148,7 @@ func (s *Service) checkPassword(ctx context.Context, account *Account, password 
 	if err != nil || !needsRehash {
 		return err
 	}
-	return s.setPassword(ctx, account, password, isGenerated(password))
+	return s.setPassword(ctx, account, password, drainorder.IsGeneratedPassword(password))
 }
 
 // RecordActivity advances LastLogin for an account whose connection stays open.
@@ -164,11 +165,11 @@ func (s *Service) recordLogin(account *Account) {
 }
 
 func (s *Service) signUp(ctx context.Context, owner address.Address, password string) (Account, error) {
-	unlock, err := s.clients.lock(ctx, !isGenerated(password))
+	unlock, err := s.clients.lock(ctx, !drainorder.IsGeneratedPassword(password))
 	if err != nil {
 		return Account{}, err
 	}
-	account, err := s.buildAccount(ctx, owner, password, isGenerated(password))
+	account, err := s.buildAccount(ctx, owner, password, drainorder.IsGeneratedPassword(password))
 	if unlock(); err != nil {
 		return Account{}, err
 	}

@@ -8,7 +8,6 @@ import (
 	"crypto/subtle"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/crypto/argon2"
@@ -48,49 +47,6 @@ type verifier struct {
 	scheme scheme
 	salt   []byte
 	digest []byte
-}
-
-// isGenerated reports whether password has the form of a program's random one, of
-// at least 128 bits, to which a slow hash would add nothing. Length alone proves
-// nothing, since people write long passphrases too.
-func isGenerated(password string) bool {
-	const (
-		base32Digits, base32Length = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567", 26 // as from Vostok
-		alphanumericLength         = 40                                     // Delta Chat draws 50
-		hexadecimalLength          = 32
-		minDistinctCount           = 11
-	)
-	var isPresent [256]bool
-	distinctCount, classChangeCount, previousClass := 0, 0, 0
-	for _, character := range []byte(password) {
-		class := slices.IndexFunc([]string{"09", "AZ", "az"}, func(bounds string) bool { return bounds[0] <= character && character <= bounds[1] })
-		if class < 0 {
-			return false
-		}
-		if class != previousClass {
-			previousClass, classChangeCount = class, classChangeCount+1
-		}
-		if !isPresent[character] {
-			isPresent[character], distinctCount = true, distinctCount+1
-		}
-	}
-	if distinctCount < minDistinctCount {
-		return false
-	}
-	if strings.Trim(password, "0123456789abcdef") == "" {
-		return len(password) >= hexadecimalLength
-	}
-	if strings.Trim(password, base32Digits) == "" {
-		// Words in capitals have few of these, and 26 random digits have twelve.
-		rareCount := 0
-		for _, rare := range "234567FJKQVWXYZ" {
-			rareCount += strings.Count(password, string(rare))
-		}
-		return len(password) >= base32Length && rareCount >= 3 && strings.ContainsAny(password, "234567JQXZ")
-	}
-	// The class changes at 62% of the positions of a random password, and at most
-	// twice per word of a passphrase.
-	return len(password) >= alphanumericLength && classChangeCount*5 >= len(password)*2
 }
 
 // hasher computes password hashes. It remembers the passwords that a slow hash has

@@ -35,7 +35,7 @@ const minimalRetention = Duration(3650 * day)
 const minimalUIDCount = 256
 
 // sealFileName marks the directory of a relay from which Minimize has written a minimal one, and
-// its later backups. Such a relay does not start: a user who has moved on the minimal relay would
+// its later backups. The witnesses seal an earlier one. Such a relay does not start: a user who has moved on the minimal relay would
 // never fetch what it accepts.
 const sealFileName = "minimized"
 
@@ -98,7 +98,7 @@ func Minimize(ctx context.Context, directory, target string, options MinimizeOpt
 			err = fmt.Errorf("cannot write %s", formatRestoreRecordPath(directory, config.Domain))
 		}
 		if err == nil {
-			err = atomicfile.Write(config.resolvePath(sealFileName), []byte("This file keeps the relay from starting, because a minimal relay replaces it. Delete it only if none has ever run.\n"), 0o644)
+			err = config.writeSeal()
 		}
 		return err
 	})
@@ -106,6 +106,10 @@ func Minimize(ctx context.Context, directory, target string, options MinimizeOpt
 		return summary, errors.Join(err, os.RemoveAll(minimal.resolvePath(storeDirectoryName)), os.RemoveAll(minimal.resolvePath(StoreMarkerName)))
 	}
 	return summary, copySettings(config, minimal)
+}
+
+func (c Config) writeSeal() error {
+	return atomicfile.Write(c.resolvePath(sealFileName), []byte("This file keeps the relay from starting, because a minimal relay replaces it. Delete it only if none has ever run.\n"), 0o644)
 }
 
 // checkNotSealed returns an error if Minimize has replaced the relay.

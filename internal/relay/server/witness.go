@@ -43,9 +43,30 @@ func (s *Server) checkWitnesses(ctx context.Context) error {
 	defer transport.CloseIdleConnections()
 	err = witness.Check(ctx, s.buildWitnessOptions(), api.NewClient(transport).GetRecord)
 	if outdated, isOutdated := errors.AsType[*witness.OutdatedError](err); isOutdated {
-		return outdated.ContinueAbove(ctx, s.buildWitnessOptions(), mailbox.ContinueAbove)
+		return s.continueAbove(ctx, outdated)
 	}
 	return err
+}
+
+func isMinimalStore(ctx context.Context, database *store.Store) (isMinimal bool, err error) {
+	err = database.ViewLocal(ctx, func(reader store.Reader) (err error) {
+		isMinimal, err = account.IsMinimal(reader)
+		return err
+	})
+	return isMinimal, err
+}
+
+// continueAbove seals a one-node copy from before Minimize. It still adopts the minimal relay's
+// generation, so that the operator can remove the seal as from the original.
+func (s *Server) continueAbove(ctx context.Context, outdated *witness.OutdatedError) error {
+	isMinimal, err := isMinimalStore(ctx, s.store)
+	if err == nil && outdated.IsMinimal() && !isMinimal && s.node.Load() == nil {
+		err = s.config.writeSeal()
+	}
+	if err == nil {
+		err = outdated.ContinueAbove(ctx, s.buildWitnessOptions(), mailbox.ContinueAbove)
+	}
+	return cmp.Or(err, s.config.checkNotSealed())
 }
 
 // newWitnessTask returns the task that publishes the store's generation, and acts if the store is an old copy.
@@ -56,6 +77,9 @@ func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 	}
 	return func(ctx context.Context) (err error) {
 		if publisher.IsCluster, err = replica.IsReplicated(publisher.Store); err != nil {
+			return err
+		}
+		if publisher.IsMinimal, err = isMinimalStore(ctx, publisher.Store); err != nil {
 			return err
 		}
 		err = publisher.Run(ctx)
@@ -96,7 +120,7 @@ func (s *Server) stopAndContinueAbove(ctx context.Context, outdated *witness.Out
 	if err := s.deactivateServices(); err != nil {
 		return err
 	}
-	return outdated.ContinueAbove(ctx, s.buildWitnessOptions(), mailbox.ContinueAbove)
+	return s.continueAbove(ctx, outdated)
 }
 
 // restartAbove replaces the set of a one-node relay with services that continue above the UIDs of a later copy.

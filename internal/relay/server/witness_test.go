@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -74,13 +75,15 @@ func (r *witnessedRelay) grow() {
 }
 
 // startDirectly starts the relay on ports of its own.
-func (r *witnessedRelay) startDirectly() (*server.Server, error) {
+func (r *witnessedRelay) startDirectly() (*server.Server, error) { return r.startConfig(r.Config(0)) }
+
+func (r *witnessedRelay) startConfig(config server.Config) (*server.Server, error) {
 	options := server.Options{Network: r.Network.Network(), Listeners: map[network.Service]net.Listener{}}
 	options.WitnessTimeout = time.Minute // A busy machine must not make the witness look silent.
 	for _, service := range network.Services() {
 		options.Listeners[service], _ = newClosedNodeNetwork(r.t)
 	}
-	return server.Start(r.t.Context(), r.Config(0), options)
+	return server.Start(r.t.Context(), config, options)
 }
 
 func TestCopyFromBeforeTheGrowthDoesNotStartUntilItIsDetached(t *testing.T) {
@@ -202,4 +205,28 @@ func TestNewStoreWithTheKeysOfThreeNodesServes(t *testing.T) {
 		r.waitForNextGeneration()
 	}
 	submitMails(t, r.Network, r.CreateAccount(0), 1)
+}
+
+func TestBackupFromBeforeMinimizeIsSealedAtItsStart(t *testing.T) {
+	r := startWitnessedRelay(t)
+	closing, original := closingNetwork{Network: r.Network, t: t, owner: r.login}, r.Config(0)
+	closing.announceShutdown(40 * day)
+	var archive bytes.Buffer
+	_, err := server.Backup(t.Context(), original.Directory, &archive)
+	requireNoError(t, err)
+	closing.switchToMinimalRelay()
+	r.waitForNextGeneration()
+	r.Stop(0)
+	requireNoError(t, os.RemoveAll(original.Directory))
+	_, err = server.Restore(t.Context(), original.Directory, &archive)
+	requireNoError(t, err)
+	for range 2 {
+		if _, err := r.startConfig(original); err == nil || !strings.Contains(err.Error(), "run its minimal relay instead") {
+			t.Fatalf("Start returned %v, expected the seal", err)
+		}
+	}
+	requireNoError(t, os.Remove(filepath.Join(original.Directory, "minimized")))
+	started, err := r.startConfig(original)
+	requireNoError(t, err)
+	requireNoError(t, started.Close())
 }

@@ -47,6 +47,8 @@ type Options struct {
 	// IsCluster is true for a three-node relay. It is never refused: its nodes check each other, and the
 	// trial start of a backup elsewhere must not stop it.
 	IsCluster bool
+	// IsMinimal is true for a relay that `vostok relay minimize` has written.
+	IsMinimal bool
 	// CheckTimeout is the real time for which Check waits for a witness.
 	CheckTimeout time.Duration
 	Clock        *clock.Clock
@@ -58,6 +60,7 @@ type statement struct {
 	generation uint64
 	isCluster  bool
 	uidSkip    uint64
+	isMinimal  bool
 }
 
 const statementVersion = 1
@@ -74,7 +77,7 @@ func (o Options) newSigner() record.Signer { return record.NewSigner(o.deriveKey
 func (o Options) GetRecordKey() record.Key { return o.newSigner().Key() }
 
 func (o Options) sealStatement(s statement) (record.Record, error) {
-	return o.newSigner().Seal(o.deriveKey("encryption"), s.generation, store.NewEncoder(statementVersion).PutBool(s.isCluster).PutUint(s.uidSkip).Bytes())
+	return o.newSigner().Seal(o.deriveKey("encryption"), s.generation, store.NewEncoder(statementVersion).PutBool(s.isCluster).PutUint(s.uidSkip).PutBool(s.isMinimal).Bytes())
 }
 
 // openStatement returns generation 0 for nil, and for a record that this relay has not signed.
@@ -84,7 +87,7 @@ func (o Options) openStatement(sealed *record.Record) statement {
 	}
 	content, err := sealed.Open(o.GetRecordKey(), o.deriveKey("encryption"))
 	fields := store.NewDecoder(content, statementVersion)
-	opened := statement{sealed.Sequence, fields.ReadBool(), fields.ReadUint()}
+	opened := statement{sealed.Sequence, fields.ReadBool(), fields.ReadUint(), fields.ReadBool()}
 	if err != nil || fields.Finish() != nil {
 		return statement{}
 	}
@@ -102,6 +105,9 @@ type OutdatedError struct{ newest statement }
 func (e *OutdatedError) Error() string {
 	return fmt.Sprintf("a later copy of this store has served, with generation %d", e.newest.generation)
 }
+
+// IsMinimal reports whether the later copy is a minimal relay.
+func (e *OutdatedError) IsMinimal() bool { return e.newest.isMinimal }
 
 // ContinueAbove adopts the later copy's generation, and calls skipUIDs in the same transaction, with
 // the UID skip that the copy has served with. No service may be using the store. It fails on a
@@ -232,7 +238,7 @@ func (p *Publisher) publish(ctx context.Context, local state, deadline time.Time
 	if len(local.witnesses) == 0 {
 		return nil, 0, nil
 	}
-	sealed, err := p.sealStatement(statement{local.generation, p.IsCluster, p.UIDSkip})
+	sealed, err := p.sealStatement(statement{local.generation, p.IsCluster, p.UIDSkip, p.IsMinimal})
 	if err != nil {
 		return nil, 0, fmt.Errorf("seal generation %d: %w", local.generation, err)
 	}

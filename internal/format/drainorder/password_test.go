@@ -1,4 +1,4 @@
-package account
+package drainorder
 
 import (
 	"encoding/base32"
@@ -11,7 +11,7 @@ func TestOnlyRandomPasswordsGetTheFastHash(t *testing.T) {
 		"correct horse battery staple", "correcthorsebatterystaple2", "CORRECTHORSEBATTERYSTAPLES", "ILOVEMYDOGANDMYCATSINCE2023",
 		"CorrectHorseBatteryStapleAndSomeMoreWords2027", "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA2", "Aa1Aa1Aa1Aa1Aa1Aa1Aa1Aa1Aa1Aa1Aa1Aa1Aa1Aa1", "",
 	} {
-		if isGenerated(passphrase) {
+		if IsGeneratedPassword(passphrase) {
 			t.Errorf("%q counts as generated", passphrase)
 		}
 	}
@@ -21,13 +21,13 @@ func TestOnlyRandomPasswordsGetTheFastHash(t *testing.T) {
 	for range sampleCount {
 		random := make([]byte, 50)
 		_, _ = source.Read(random) // It never fails.
-		if password := base32.StdEncoding.EncodeToString(random)[:26]; !isGenerated(password) {
+		if password := base32.StdEncoding.EncodeToString(random)[:26]; !IsGeneratedPassword(password) {
 			t.Errorf("%q does not count as generated", password)
 		}
 		for index := range random {
 			random[index] = alphanumerics[rand.New(source).IntN(len(alphanumerics))]
 		}
-		if !isGenerated(string(random)) {
+		if !IsGeneratedPassword(string(random)) {
 			missedCount++
 		}
 	}
