@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	_ "embed"
 	"fmt"
 	"slices"
 )
@@ -14,7 +15,7 @@ const (
 )
 
 // migrations has the steps from each version to the next. They run in order and in one
-// transaction. A new profile goes through them too. Each is in a file of its own.
+// transaction. Each is in a file of its own.
 var migrations = [schemaVersion][]func(*Tx) error{
 	2: {migrateChat, migrateRelease, migrateLedger},
 	3: {
@@ -33,106 +34,11 @@ var migrations = [schemaVersion][]func(*Tx) error{
 	},
 }
 
-// baseSchema creates baseSchemaVersion, and never changes. Times are Unix
-// milliseconds, with 0 for none.
-const baseSchema = `
-CREATE TABLE state (
-	name   TEXT PRIMARY KEY,
-	format INTEGER NOT NULL,
-	value  BLOB NOT NULL
-) STRICT, WITHOUT ROWID;
-
-CREATE TABLE mailboxes (
-	address                   TEXT PRIMARY KEY,
-	password                  TEXT NOT NULL,
-	draining                  INTEGER NOT NULL,
-	list_index                INTEGER NOT NULL,
-	uid_validity              INTEGER NOT NULL DEFAULT 0,
-	uid                       INTEGER NOT NULL DEFAULT 0,
-	acknowledged_uid_validity INTEGER NOT NULL DEFAULT 0,
-	acknowledged_uid          INTEGER NOT NULL DEFAULT 0,
-	acknowledged_at           INTEGER NOT NULL DEFAULT 0,
-	closing                   INTEGER NOT NULL DEFAULT 0,
-	failure_count             INTEGER NOT NULL DEFAULT 0,
-	digest                    TEXT NOT NULL DEFAULT '',
-	device_links              TEXT NOT NULL DEFAULT ''
-) STRICT, WITHOUT ROWID;
-
-CREATE TABLE contacts (
-	fingerprint      TEXT NOT NULL UNIQUE,
-	name             TEXT NOT NULL,
-	addresses        TEXT NOT NULL,
-	former_addresses TEXT NOT NULL,
-	version          INTEGER NOT NULL,
-	last_seen        INTEGER NOT NULL,
-	blocked          INTEGER NOT NULL,
-	certificate      BLOB NOT NULL,
-	name_revision    INTEGER NOT NULL DEFAULT 0,
-	block_revision   INTEGER NOT NULL DEFAULT 0
-) STRICT;
-
-CREATE TABLE cached_certificates (
-	id          INTEGER PRIMARY KEY,
-	fingerprint TEXT NOT NULL UNIQUE,
-	certificate BLOB NOT NULL
-) STRICT;
-
-CREATE TABLE messages (
-	id           INTEGER PRIMARY KEY,
-	contact      TEXT NOT NULL,
-	outgoing     INTEGER NOT NULL,
-	message_id   TEXT NOT NULL,
-	state        TEXT NOT NULL,
-	failure      TEXT NOT NULL,
-	from_address TEXT NOT NULL,
-	sent_at      INTEGER NOT NULL,
-	stored_at    INTEGER NOT NULL,
-	text         TEXT NOT NULL,
-	group_id     TEXT NOT NULL DEFAULT '',
-	details      TEXT NOT NULL DEFAULT '',
-	UNIQUE (message_id, contact, outgoing)
-) STRICT;
-CREATE INDEX messages_by_contact ON messages (contact);
-CREATE INDEX queued_messages ON messages (id) WHERE state = 'queued';
-CREATE INDEX messages_by_group ON messages (group_id) WHERE group_id != '';
-
-CREATE TABLE attachments (
-	message    INTEGER NOT NULL,
-	list_index INTEGER NOT NULL,
-	data       BLOB NOT NULL,
-	PRIMARY KEY (message, list_index)
-) STRICT;
-
-CREATE TABLE groups (
-	id    TEXT PRIMARY KEY,
-	state BLOB NOT NULL
-) STRICT, WITHOUT ROWID;
-
-CREATE TABLE deliveries (
-	message       INTEGER NOT NULL,
-	contact       TEXT NOT NULL,
-	queued        INTEGER NOT NULL,
-	via           TEXT NOT NULL DEFAULT '',
-	submitted_at  INTEGER NOT NULL DEFAULT 0,
-	tried         TEXT NOT NULL DEFAULT '',
-	failed        TEXT NOT NULL DEFAULT '',
-	refused       TEXT NOT NULL DEFAULT '',
-	failing_since INTEGER NOT NULL DEFAULT 0,
-	PRIMARY KEY (message, contact)
-) STRICT, WITHOUT ROWID;
-CREATE INDEX failed_deliveries ON deliveries (contact) WHERE failed != '';
-
-CREATE TABLE contact_changes (
-	id      INTEGER PRIMARY KEY AUTOINCREMENT,
-	contact TEXT NOT NULL UNIQUE,
-	via     TEXT NOT NULL
-) STRICT;
-
-CREATE TABLE mail_copies (
-	id  INTEGER PRIMARY KEY AUTOINCREMENT,
-	raw BLOB NOT NULL
-) STRICT;
-`
+// currentSchema creates schemaVersion, several times faster than the migrations. Times are
+// Unix milliseconds, with 0 for none. TestCurrentSchemaEqualsTheMigratedOne generates it.
+//
+//go:embed schema.sql
+var currentSchema string
 
 func (tx *Tx) getSchemaVersion() (int, error) {
 	version, _, err := getRow(tx, decodeColumn[int], "PRAGMA user_version")
@@ -151,7 +57,7 @@ func (tx *Tx) upgradeSchema() error {
 	case err != nil || version == schemaVersion:
 		return err
 	case version == 0:
-		err = tx.executeScript(baseSchema)
+		return tx.executeScript(currentSchema + fmt.Sprintf("PRAGMA user_version = %d", schemaVersion))
 	case version < baseSchemaVersion || version > schemaVersion:
 		return fmt.Errorf("profile in %s has schema version %d, but this program supports %d to %d: use another version of vostok",
 			tx.store.directory, version, baseSchemaVersion, schemaVersion)
