@@ -6,19 +6,28 @@ import (
 	"example.org/vostok/internal/sim/population"
 )
 
-// Partition selects the users whose index is Index modulo Count. Interleaving
-// gives every partition the same mix of relays.
+// Partition selects one user of each block of Count consecutive users, so every partition
+// has the same mix of relays. A hash of the block's number rotates the block, because a
+// user's number of contacts is periodic in the user's index.
 // Index is -1 on a host without users.
 type Partition struct{ Index, Count int }
 
-// Contains reports whether the user belongs to the partition.
-func (p Partition) Contains(user int) bool { return user%p.Count == p.Index }
+// FindIndex returns the Index of the partition that has user.
+func (p Partition) FindIndex(user int) int {
+	return (user + p.Count - p.getRotation(user/p.Count)) % p.Count
+}
+
+func (p Partition) getRotation(block int) int {
+	return int(population.MixBits(uint64(block)) % uint64(p.Count))
+}
 
 // ScanUsers yields the users of the partition.
 func (p Partition) ScanUsers(users *population.Population) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for user := p.Index; user >= 0 && user < users.GetUserCount() && yield(user); {
-			user += p.Count
+		for block := 0; p.Index >= 0 && block*p.Count < users.GetUserCount(); block++ {
+			if user := block*p.Count + (p.Index+p.getRotation(block))%p.Count; user < users.GetUserCount() && !yield(user) {
+				return
+			}
 		}
 	}
 }

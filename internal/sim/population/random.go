@@ -39,8 +39,8 @@ const (
 // source yields random values that depend only on the seed and the arguments.
 type source struct{ seed uint64 }
 
-// mixBits is the output function of SplitMix64.
-func mixBits(value uint64) uint64 {
+// MixBits is the output function of SplitMix64.
+func MixBits(value uint64) uint64 {
 	value += 0x9e3779b97f4a7c15
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
 	value = (value ^ value>>27) * 0x94d049bb133111eb
@@ -48,7 +48,7 @@ func mixBits(value uint64) uint64 {
 }
 
 func (s source) drawBits(stream purpose, first, second int) uint64 {
-	return mixBits(mixBits(mixBits(mixBits(s.seed)^uint64(stream))^uint64(first)) ^ uint64(second))
+	return MixBits(MixBits(MixBits(MixBits(s.seed)^uint64(stream))^uint64(first)) ^ uint64(second))
 }
 
 // drawUniform returns a value in the open interval (0, 1).
@@ -58,7 +58,7 @@ func (s source) drawUniform(stream purpose, first, second int) float64 {
 
 func (s source) newGenerator(stream purpose, first, second int) *rand.Rand {
 	bits := s.drawBits(stream, first, second)
-	return rand.New(rand.NewPCG(bits, mixBits(bits)))
+	return rand.New(rand.NewPCG(bits, MixBits(bits)))
 }
 
 func (s source) deriveKey(stream purpose, first, second int) [32]byte {

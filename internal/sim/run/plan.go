@@ -29,7 +29,7 @@ func (r *runner) checkHistory(ctx context.Context) error {
 		HasFinalPhase: r.settings.Scenario.Audit.FinalPhase.Duration > 0,
 		TimeoutSkew:   time.Duration((r.settings.Scenario.TimeScale - 1) * float64(realTimeout)),
 	})
-	findHost := func(user uint32) int { return userHosts[int(user)%len(userHosts)] }
+	findHost := func(user uint32) int { return userHosts[r.settings.Partition.FindIndex(int(user))] }
 	exporter := check.NewExporter(checker, findHost)
 	add := exporter.Add
 	if r.result.Run.HostCount == 1 {

@@ -282,14 +282,14 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	}
 	r.progress.enterPhase(PhaseAudit)
 	// The relays run until the other hosts have audited their mailboxes here.
-	before, beforeErr := r.takeReading(ctx, report.PhaseAudit)
+	before, beforeErr := r.startPhase(ctx, report.PhaseAudit)
 	err = r.runBesidePeers(ctx, func() error { return r.recordFailure(ctx, "audit", r.audit(ctx, (*host.Process).Audit)) })
 	if err == nil && r.settings.Scenario.Audit.FinalPhase.Duration > 0 {
 		err = r.runFinalPhase(ctx)
 	}
 	after, afterErr := r.takeReading(ctx, "")
 	r.result.Usage.Phases = append(r.result.Usage.Phases, describePhase(before, after))
-	return errors.Join(err, r.tolerateFailure(ctx, "measure the audit", errors.Join(beforeErr, afterErr)))
+	return errors.Join(err, r.tolerateFailure(ctx, "measure the audit", errors.Join(beforeErr, afterErr, r.relays.SaveCPUProfiles(ctx))))
 }
 
 // runFinalPhase audits the devices first, so that the phase gives no check more time.
