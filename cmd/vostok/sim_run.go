@@ -23,8 +23,8 @@ import (
 	"example.org/vostok/internal/sim/scenario"
 )
 
-// progressLineInterval is the time between two progress lines of one phase.
-const progressLineInterval = 5 * time.Second
+// The time between two progress lines of one phase. The logs of many hosts are collected with their results.
+const progressLineInterval, hostProgressLineInterval = 5 * time.Second, 30 * time.Second
 
 // Simulated clients allocate much and keep little, and a large machine runs many
 // client processes; see journal/many-hosts.md.
@@ -32,9 +32,9 @@ const simulationGCPercent, maxClientProcessors = 300, 8
 
 // simRunFlags are the flags of `sim run` that are no field of run.Options.
 type simRunFlags struct {
-	seed               string
-	overrides          []string
-	hostsFile, startAt string
+	seed                            string
+	overrides                       []string
+	hostsFile, startAt, stopAuditAt string
 }
 
 func newSimRunCommand(app *application) *cobra.Command {
@@ -62,8 +62,9 @@ func newSimRunCommand(app *application) *cobra.Command {
 				return err
 			}
 			defer debug.SetGCPercent(debug.SetGCPercent(simulationGCPercent))
-			options.OnProgress = newProgressPrinter(app.stderr)
+			options.OnProgress = newProgressPrinter(app.stderr, progressLineInterval)
 			if len(options.Hosts) > 1 {
+				options.OnProgress = newProgressPrinter(app.stderr, hostProgressLineInterval)
 				return runSimHost(command.Context(), app, settings, options)
 			}
 			result, err := run.Run(command.Context(), settings, options)
@@ -83,6 +84,8 @@ func newSimRunCommand(app *application) *cobra.Command {
 	flags.IntVar(&options.HostIndex, "host-index", 0, "position `N` of this host in --hosts, from 0")
 	flags.BoolVar(&options.IsResumed, "resume", false, "restart the relays in --dir after a power loss, and rejoin the run")
 	flags.StringVar(&parsed.startAt, "start-at", "", "start the schedule no earlier than `TIME`, such as 2030-01-31T12:00:00Z")
+	flags.StringVar(&parsed.stopAuditAt, "stop-audit-at", "", "audit no further user after `TIME`, and judge the others")
+	flags.DurationVar(&options.SilenceTimeout, "silence-timeout", run.DefaultSilenceTimeout, "count a host as lost once it has not answered for `DURATION`")
 	return command
 }
 
@@ -100,11 +103,25 @@ func (f simRunFlags) loadScenario(path string) (*scenario.Scenario, error) {
 	return settings, nil
 }
 
-func (f simRunFlags) fillOptions(options *run.Options) (err error) {
-	if f.startAt != "" {
-		if options.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil {
-			return fmt.Errorf("--start-at is %q, expected a time such as 2030-01-31T12:00:00Z", f.startAt)
+// parseTimeFlag returns the zero time for an empty value.
+func parseTimeFlag(name, value string) (parsed time.Time, err error) {
+	if value != "" {
+		if parsed, err = time.Parse(time.RFC3339, value); err != nil {
+			return parsed, fmt.Errorf("%s is %q, expected a time such as 2030-01-31T12:00:00Z", name, value)
 		}
+	}
+	return parsed, nil
+}
+
+func (f simRunFlags) fillOptions(options *run.Options) (err error) {
+	if options.StartAt, err = parseTimeFlag("--start-at", f.startAt); err != nil {
+		return err
+	}
+	if options.StopAuditAt, err = parseTimeFlag("--stop-audit-at", f.stopAuditAt); err != nil {
+		return err
+	}
+	if options.SilenceTimeout <= 0 {
+		return fmt.Errorf("--silence-timeout is %v, expected a positive duration such as 45s", options.SilenceTimeout)
 	}
 	if f.hostsFile == "" {
 		return nil
@@ -119,7 +136,7 @@ func (f simRunFlags) fillOptions(options *run.Options) (err error) {
 	return nil
 }
 
-// runSimHost runs one host's share. Only `sim check` can give the verdict.
+// runSimHost runs one host's share. Its exit status is no verdict on the whole run.
 func runSimHost(ctx context.Context, app *application, settings *scenario.Scenario, options run.Options) error {
 	result, err := run.ExecuteShare(ctx, settings, options)
 	if err != nil {
@@ -129,17 +146,17 @@ func runSimHost(ctx context.Context, app *application, settings *scenario.Scenar
 		return addHint(fmt.Errorf("host %d failed: %s", result.Index, strings.Join(result.Errors, "; ")), "run 'vostok sim check' for the violations")
 	}
 	return app.printResult(result, func(w io.Writer) {
-		fmt.Fprintf(w, "Host %d has finished. Collect the --report directories of all %d hosts and run 'vostok sim check'.\n",
+		fmt.Fprintf(w, "Host %d of %d has finished. The first host that was not lost has the report in its --report directory.\n",
 			result.Index, result.Run.HostCount)
 	})
 }
 
 // newProgressPrinter returns a function that prints a line for each new phase,
-// and then one per progressLineInterval.
-func newProgressPrinter(output io.Writer) func(run.Progress) {
+// and then one per interval.
+func newProgressPrinter(output io.Writer, interval time.Duration) func(run.Progress) {
 	var printed run.Progress
 	return func(progress run.Progress) {
-		if progress.Phase != printed.Phase || progress.Elapsed-printed.Elapsed >= progressLineInterval {
+		if progress.Phase != printed.Phase || progress.Elapsed-printed.Elapsed >= interval {
 			fmt.Fprintln(output, progress)
 			printed = progress
 		}

@@ -61,6 +61,7 @@ func (c *Checker) checkReceivedUpdates(recipient *user, updates []update) {
 	if versionCount <= mover.burstCount {
 		return
 	}
+	c.attributeRepeat(mover, recipient, updates)
 	if exemption := c.findSecondSetCause(mover, recipient, updates); exemption != "" {
 		c.summary.SecondSets[exemption]++
 	} else {
@@ -72,7 +73,7 @@ func (c *Checker) checkReceivedUpdates(recipient *user, updates []update) {
 func (c *Checker) checkRepeats(mover, recipient *user, copies []update) {
 	c.summary.Promises.NoRepeats.Checked++
 	var payloads []uint64
-	copyCount, lastArrival := 1, -forever
+	copyCount, lastArrival, isRepeated := 1, -forever, false
 	for _, current := range copies {
 		lastArrival = max(lastArrival, current.getLatestArrival())
 	}
@@ -87,6 +88,7 @@ func (c *Checker) checkRepeats(mover, recipient *user, copies []update) {
 			continue
 		}
 		c.summary.Counters[CounterRepeatedCopies]++
+		isRepeated = true
 		if exemption := c.newSurplus(mover, recipient, copies).findRepeatCause(); exemption != "" {
 			c.summary.Exemptions["repeat_"+exemption]++
 			continue
@@ -94,7 +96,10 @@ func (c *Checker) checkRepeats(mover, recipient *user, copies []update) {
 		c.reportViolation(&c.summary.Promises.NoRepeats, "one mailbox of %v has version %d of %v twice, fetched at %v and %v (same payload: %t)",
 			recipient, current.version, mover, moment(previous.fetched), moment(current.fetched), current.payload == previous.payload)
 	}
-	c.summary.Counters[CounterSecondPayloads] += int64(max(len(removeDuplicates(payloads))-1, 0))
+	secondPayloadCount := max(len(removeDuplicates(payloads))-1, 0)
+	if c.summary.Counters[CounterSecondPayloads] += int64(secondPayloadCount); isRepeated || secondPayloadCount > 0 {
+		c.attributeRepeat(mover, recipient, copies)
+	}
 }
 
 // countMergedAddresses returns how many addresses of one list can deliver to mailbox by the given time:

@@ -75,9 +75,12 @@ func (c *Checker) checkSentChat(sender *user) {
 		if sent.origin == nil {
 			continue
 		}
-		if recipient := c.users[key.recipient]; recipient != nil && recipient.isLocal &&
+		if recipient := c.users[key.recipient]; recipient != nil && recipient.isSkipped {
+			c.summary.Counters[CounterChatNotJudged]++
+		} else if recipient != nil && recipient.isLocal &&
 			!c.plan.IsBlocked(key.recipient, sender.index) && !c.plan.IsBlocked(sender.index, key.recipient) {
 			c.summary.Counters[CounterChatResends] += int64(max(len(sent.submissions)-1, 0))
+			c.attributeResends(sent, recipient)
 			c.checkChatArrived(c.newChatDelivery(sent, key.message, recipient), key.message)
 		}
 		if sender.isLocal && (index == 0 || keys[index-1].message != key.message) {
@@ -108,6 +111,7 @@ func (c *Checker) newChatDelivery(sent *sentChat, message uint64, recipient *use
 // checkChatArrived verifies that every remaining device of the recipient has message once.
 func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 	var total outcome
+	var slowest interval // on the online devices
 	devices := slices.DeleteFunc(slices.Clone(path.recipient.devices), (*device).isLost)
 	if path.recipient.hasLostAllDevices() {
 		total.exemption = "missing_recipient_without_device"
@@ -139,7 +143,10 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 		if found != nil && found.scheduled != 0 {
 			period.start = found.scheduled
 		}
-		if !current.online.cover(interval{period.start, min(stored, c.end)}) || stored == forever && !result.isViolated {
+		if !current.online.cover(interval{period.start, min(stored, c.end)}) {
+			continue
+		}
+		if slowest = (interval{period.start, max(slowest.end, stored)}); stored == forever && !result.isViolated {
 			continue
 		}
 		if sender, recipient := c.findMoveOffDeadRelays(path.sender, stored), c.findMoveOffDeadRelays(path.recipient, stored); sender != nil && recipient != nil {
@@ -150,6 +157,7 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 			c.summary.HealthyPeakChat.AddInterval(period.start, period.end)
 		}
 	}
+	path.attributeChatDelay(slowest)
 	if total.isUnjudged {
 		c.summary.Counters[CounterChatNotJudged]++
 		return

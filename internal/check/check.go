@@ -102,6 +102,8 @@ type Options struct {
 	PeakStart, PeakEnd time.Duration
 	// Regions has the region of each relay, by the digest of its domain.
 	Regions map[uint64]int
+	// Delays, if set, fills Summary.FaultEffects.
+	Delays DelayThresholds
 	// Origin is subtracted from the times in the descriptions of violations.
 	Origin time.Duration
 	// NameUser returns a user's name in those descriptions. The default is "user INDEX".
@@ -117,6 +119,7 @@ type Checker struct {
 	summary *Summary
 	users   map[uint32]*user
 	faults  faultIndex
+	effects effectIndex
 	// end is the time of the first event of the last audit.
 	end time.Duration
 	// isUserLost and lostRelays describe the hosts whose events are missing.
@@ -168,6 +171,9 @@ func (c *Checker) addEvent(event history.Event) {
 	switch event.Kind {
 	case history.FaultFired:
 		c.addFault(event)
+		c.indexFault(event)
+	case history.AuditSkipped:
+		c.getUser(event.User).isSkipped = true
 	case history.DeviceOnline, history.DeviceOffline, history.DeviceLost, history.DeviceRestored:
 		c.getDevice(event).addPresence(event)
 	case history.ChangeRequested, history.ChangeSaved, history.ChangeQueued, history.OwnListSeen, history.RecordRelaysSeen,
@@ -223,6 +229,11 @@ func (c *Checker) Finish() *Summary {
 			c.summary.Counters[CounterMovers]++
 			c.summary.Counters[CounterChangesSaved] += int64(changeCount)
 		}
+		if current.isSkipped {
+			c.summary.Counters[CounterUsersNotAudited]++
+			c.summary.Counters[CounterPairsNotJudged] += int64(len(c.plan.ListAnnouncers(index)))
+			continue
+		}
 		for _, mover := range c.plan.ListAnnouncers(index) {
 			c.checkReach(mover, current)
 		}
@@ -237,6 +248,7 @@ func (c *Checker) Finish() *Summary {
 		c.checkStatus(current)
 		c.checkChunks(current)
 		c.checkShuffle(current)
+		c.attributeChangeDelays(current)
 	}
 	for _, index := range indexes {
 		c.checkReceivedChunks(c.users[index])

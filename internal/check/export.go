@@ -1,9 +1,14 @@
 package check
 
-import "example.org/vostok/internal/sim/history"
+import (
+	"slices"
+
+	"example.org/vostok/internal/sim/history"
+)
 
 // Exporter selects the events of one host that the checkers of the others need:
-// the faults of its relays, and what its users changed, knew and sent.
+// the faults of its relays for all, and what a user changed, knew and sent for the
+// hosts of that user's contacts.
 type Exporter struct {
 	checker *Checker
 	// findHost returns the index of a user's host.
@@ -46,21 +51,30 @@ func (e *Exporter) Add(event history.Event) {
 // Finish must follow the last Add, and precede Checker.Import. The result returns
 // the input of history.Decode for a host, and is safe for concurrent use.
 func (e *Exporter) Finish() (getEvents func(host int) [][]byte) {
+	senders := map[int][][]byte{}
 	for index, events := range e.presence {
 		if !e.isSender[index] {
 			continue
 		}
+		var encoded []byte
 		for _, event := range events {
-			e.shared = history.Encode(e.shared, event)
+			encoded = history.Encode(encoded, event)
 		}
 		for _, current := range e.checker.users[index].devices {
-			for _, outage := range e.checker.listProcessOutages(current) {
-				e.shared = history.Encode(e.shared, history.Event{
-					Kind: history.FaultFired, Flags: history.Outage | history.OnDevice, User: index, Device: current.index, Reference: outage.start, At: outage.end,
-				})
+			for _, event := range e.checker.listProcessFaults(current) {
+				encoded = history.Encode(encoded, event)
 			}
+		}
+		var hosts []int
+		for _, contact := range e.checker.plan.ListContacts(index) {
+			hosts = append(hosts, e.findHost(contact))
+		}
+		for _, host := range removeDuplicates(hosts) {
+			senders[host] = append(senders[host], encoded)
 		}
 	}
 	e.presence = nil
-	return func(host int) [][]byte { return [][]byte{e.shared, e.addressed[host]} }
+	return func(host int) [][]byte {
+		return slices.Concat([][]byte{e.shared}, senders[host], [][]byte{e.addressed[host]})
+	}
 }

@@ -195,19 +195,19 @@ func (f *faultIndex) appendBounds(times []time.Duration, targets []relay) []time
 // fault that caused it may be recorded.
 const maxRestartSkew = 10 * time.Second
 
-// listProcessOutages returns the faults of a local device's client process. One
-// that restarts the process lasts until the device runs again.
-func (c *Checker) listProcessOutages(target *device) (outages intervals) {
+// listProcessFaults returns the faults of a local device's client process, as faults of the
+// device. One that restarts the process lasts until the device runs again.
+func (c *Checker) listProcessFaults(target *device) (faults []history.Event) {
 	if len(c.faults.processes) == 0 {
 		return nil
 	}
 	for _, event := range c.faults.processes[c.plan.FindProcess(target.owner.index, target.index)] {
-		period := interval{event.Reference, event.At}
 		index := slices.IndexFunc(target.restarts, func(at time.Duration) bool { return at >= max(event.Reference, event.At-maxRestartSkew) })
 		if event.Flags&history.Restarts != 0 && index >= 0 && target.online.cover(interval{event.At, target.restarts[index]}) {
-			period.end = max(period.end, target.restarts[index])
+			event.At = max(event.At, target.restarts[index])
 		}
-		outages = append(outages, period)
+		event.Flags, event.User, event.Device, event.Peer = history.Outage|history.OnDevice, target.owner.index, target.index, 0
+		faults = append(faults, event)
 	}
-	return outages
+	return faults
 }

@@ -421,9 +421,8 @@ func (d *delivery) addFetchTime(target *device, arrival deadline) deadline {
 // addLatency adds a sample to total, and to one of the other two.
 func (d *delivery) addLatency(total, healthy, faulty *Histogram, period interval) (isHealthy bool) {
 	total.AddInterval(period.start, period.end)
-	// A fault leaves a backlog and broken connections behind.
-	const aftermath = 30 * time.Second
-	isHealthy = !d.isDisturbed(d.listRelays(), interval{period.start - aftermath, period.end})
+	relays := d.listRelays()
+	isHealthy = !d.isDisturbed(relays, interval{period.start - aftermath, period.end}) && !d.hasHostLoss(relays, period)
 	if isHealthy {
 		healthy.AddInterval(period.start, period.end)
 	} else {

@@ -244,6 +244,7 @@ func (c *Checker) checkReach(index uint32, recipient *user) {
 		}
 	}
 	pair.checkFinalLists()
+	pair.attributeUpdateDelay()
 	switch {
 	case pair.isUnjudged && !pair.isViolated:
 		c.summary.Counters[CounterPairsNotJudged]++

@@ -40,10 +40,12 @@ const (
 	// CounterInjectedUpdates counts fetched updates that a fault made.
 	CounterInjectedUpdates = "injected_updates_fetched"
 	// CounterPairsNotJudged counts pairs of a mover and a contact without a verdict,
-	// because the mover or a relay on their path was on a lost host.
+	// because the mover or a relay on their path was on a lost host, or the audit skipped the contact.
 	CounterPairsNotJudged = "pairs_not_judged"
-	// CounterChatNotJudged counts the messages without a verdict, for the second reason.
+	// CounterChatNotJudged counts the messages without a verdict, for one of the last two reasons.
 	CounterChatNotJudged = "chat_not_judged"
+	// CounterUsersNotAudited counts the users for whom the audit had no time.
+	CounterUsersNotAudited = "users_not_audited"
 	// CounterChatResends counts, for each message and recipient, the submissions after the first.
 	// One to some members of a group counts for all.
 	CounterChatResends = "chat_resends"
@@ -132,6 +134,8 @@ type Summary struct {
 	Exemptions map[string]int64 `json:"excused"`
 	Counters   map[string]int64 `json:"counters"`
 	Maxima     map[string]int64 `json:"maxima"`
+	// FaultEffects has the keys of history.Event.GetFaultKey, and NoFault.
+	FaultEffects map[string]FaultEffect `json:"fault_effects,omitempty"`
 
 	SaveToApplied    Histogram `json:"save_to_applied"`
 	ReleaseToApplied Histogram `json:"release_to_applied"`
@@ -172,6 +176,9 @@ func (s *Summary) Merge(other *Summary) {
 	addCounts(s.SecondSets, other.SecondSets)
 	addCounts(s.Exemptions, other.Exemptions)
 	addCounts(s.Counters, other.Counters)
+	for key, effect := range other.FaultEffects {
+		s.addEffect(key, effect)
+	}
 	s.RecipientOrder.merge(other.RecipientOrder)
 	s.ChunkMembership.merge(other.ChunkMembership)
 	for name, value := range other.Maxima {

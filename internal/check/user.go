@@ -14,9 +14,11 @@ type user struct {
 	isLocal bool
 	// isTampered is true if a fault has copied or removed the user's updates.
 	isTampered bool
-	devices    []*device
-	updates    []update
-	mail       []fetchedMail
+	// isSkipped is true if the audit had no time for the user, who is then judged only as a sender.
+	isSkipped bool
+	devices   []*device
+	updates   []update
+	mail      []fetchedMail
 	// sentChat has an entry for each message and recipient.
 	sentChat map[chatKey]*sentChat
 	uploads  map[uint64][]listedRecipient
@@ -211,8 +213,8 @@ func (c *Checker) resolveUser(owner *user) {
 	var changes []*ownList
 	for _, current := range owner.devices {
 		if owner.isLocal {
-			if outages := c.listProcessOutages(current); outages != nil {
-				setEntry(&current.outages, 0, append(current.outages[0], outages...))
+			for _, event := range c.listProcessFaults(current) {
+				c.addEvent(event)
 			}
 		}
 		end := c.end

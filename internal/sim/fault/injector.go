@@ -178,7 +178,7 @@ func (i *Injector) ListFiredCounts() (counts []int64) {
 func (i *Injector) getElapsed() time.Duration { return i.clock.Now().Sub(i.start) }
 
 func (i *Injector) runFault(ctx context.Context, fault instance) (err error) {
-	event := history.Event{Kind: history.FaultFired, Text: string(fault.Kind), Reference: fault.start, Flags: i.classifyFault(fault)}
+	event := history.Event{Kind: history.FaultFired, Text: string(fault.Kind), UID: uint32(fault.entryIndex + 1), Reference: fault.start, Flags: i.classifyFault(fault)}
 	var isEffective bool
 	switch {
 	case fault.Kind.TargetsClient() && len(i.clients) == 0:
@@ -267,6 +267,10 @@ func (i *Injector) selectNodes(ctx context.Context, fault instance) []*target {
 	nodes := i.relays[fault.relay]
 	if fault.Kind.IsPermanent() || fault.From > 0 || !i.settings.Relays.IsReplicated(fault.relay) {
 		return nodes
+	}
+	// A node that restarts waits for both peers, and nobody replaces a lost one.
+	if i.network.HasLostNode(population.FormatRelayDomain(fault.relay)) {
+		return nil
 	}
 	number := 1 + fault.choice%server.NodeCount
 	if fault.Node != "" {

@@ -12,6 +12,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -92,6 +93,7 @@ const (
 	// one node of three, or 0 for the whole relay), a client process (OnClient;
 	// Peer, its index) or a device (OnDevice; User, Device). If List is the digest of a
 	// relay's domain, the fault affects only the traffic between the target and that relay.
+	// UID is 1 plus the index of its entry in the scenario's faults, or 0 without one.
 	FaultFired
 	// ActionFinished: the device completed an entry of its schedule. Count (the
 	// index). A restarted client process resumes after it; the checker ignores it.
@@ -108,6 +110,8 @@ const (
 	ContactImported
 	// ChangeProposed: the device is about to publish and save this list, which may never take effect.
 	ChangeProposed
+	// AuditSkipped: the audit had no time left for the user.
+	AuditSkipped
 
 	kindLimit
 )
@@ -199,6 +203,18 @@ type Event struct {
 	// message of a set share it, whichever holder sends to them.
 	SessionKey uint64
 }
+
+// GetFaultKey returns what the FaultFired events of one entry of a scenario have in common.
+// For a fault without an entry, that is its kind.
+func (e Event) GetFaultKey() string {
+	if e.UID == 0 {
+		return e.Text
+	}
+	return FormatFaultKey(int(e.UID) - 1)
+}
+
+// FormatFaultKey names an entry of a scenario's faults as --set does.
+func FormatFaultKey(entryIndex int) string { return "faults." + strconv.Itoa(entryIndex) }
 
 // Digest returns a 64-bit digest that is the same in every process.
 func Digest[Data ~string | ~[]byte](data Data) uint64 {

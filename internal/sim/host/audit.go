@@ -35,7 +35,7 @@ const (
 // auditUsers records the final state of this process's share of the partition,
 // even if it fails for some users. start is the origin of the schedule.
 //
-// It reads every mailbox of every offline user over IMAP. Online users,
+// It reads the mailboxes of every offline user over IMAP. Online users,
 // recipients of chat and the share that the scenario names then run a real
 // client, whose contacts and inbox are recorded. So does one device of as many
 // further users as fit into audit.apply_time.
@@ -48,6 +48,10 @@ func (h *Host) auditUsers(ctx context.Context, start time.Time) error {
 	var firstFailure error
 	var position atomic.Int64
 	err := processConcurrently(ctx, slices.Values(users), auditsPerCore*min(runtime.GOMAXPROCS(0), CoresPerProcess), func(ctx context.Context, user int) error {
+		if deadline := h.settings.AuditDeadline; !deadline.IsZero() && time.Now().After(deadline) {
+			h.Append(history.Event{Kind: history.AuditSkipped, User: uint32(user), At: h.GetElapsed()})
+			return nil
+		}
 		ctx, cancel := context.WithTimeout(ctx, userAuditTimeout)
 		defer cancel()
 		progress := float64(position.Add(1)-1) / float64(len(users))
@@ -81,7 +85,7 @@ func (h *Host) startAudit(start time.Time) (users []int) {
 
 // hasUsedLostRelay reports whether the devices of user would wait for a relay on a lost host.
 func (h *Host) hasUsedLostRelay(user int) bool {
-	return slices.ContainsFunc(h.users.ListUsedDomains(user), func(domain string) bool { return slices.Contains(h.settings.LostRelays, domain) })
+	return slices.ContainsFunc(h.users.ListUsedDomains(user), h.isRelayLost)
 }
 
 // selectAuditedDevices returns the devices of user that run a real client: all
@@ -107,19 +111,14 @@ func (h *Host) listDevices(user int) (devices []DeviceID) {
 
 func (h *Host) auditUser(ctx context.Context, user int, devices []DeviceID) (err error) {
 	defer func() { err = errors.Join(err, h.archiveProfiles(user)) }()
-	if h.hasUsedLostRelay(user) || h.settings.Scenario.Audit.FinalPhase.Duration > 0 {
-		devices = nil
-	}
 	if !h.users.IsOnline(user) {
 		// This comes first, because relays delete what every device has acknowledged.
-		err := h.auditMailboxes(ctx, user)
-		for attempt := 1; err != nil && attempt < maxMailboxAttempts && clock.System().Sleep(ctx, retryBackoff.Delay(attempt-1)) == nil; attempt++ {
-			h.logger.Warn("mailboxes will be read again", "user", user, "error", err)
-			err = h.auditMailboxes(ctx, user)
-		}
-		if err != nil {
+		if err := h.auditMailboxes(ctx, user); err != nil {
 			return err
 		}
+	}
+	if h.hasUsedLostRelay(user) || h.settings.Scenario.Audit.FinalPhase.Duration > 0 {
+		return nil
 	}
 	return h.auditDevices(ctx, user, devices)
 }
@@ -231,23 +230,77 @@ func (h *Host) auditMailboxes(ctx context.Context, user int) error {
 	if err != nil {
 		return err
 	}
-	var events []history.Event
-	for _, account := range accounts {
-		if h.users.IsStopped(account.Address.Domain()) || slices.Contains(h.settings.LostRelays, account.Address.Domain()) {
-			continue
+	missingAnnouncers := map[uint32]bool{}
+	required, optional := h.splitAccounts(user, accounts)
+	if len(optional) > 0 {
+		for _, announcer := range h.users.ListAnnouncers(user) {
+			missingAnnouncers[uint32(announcer)] = true
 		}
+	}
+	for index, account := range slices.Concat(required, optional) {
+		if index == len(required) && len(missingAnnouncers) == 0 {
+			h.addCounts(Counts{SkippedMailboxes: len(optional)})
+			break
+		}
+		events, err := h.readMailbox(ctx, user, account, recorder)
+		if err != nil {
+			return fmt.Errorf("read the mailbox %s: %w", account.Address, err)
+		}
+		h.history.Append(events...)
+		for _, event := range events {
+			if event.Kind == history.UpdateFetched && event.Flags&(history.Injected|history.Unreadable) == 0 {
+				delete(missingAnnouncers, event.Peer)
+			}
+		}
+	}
+	return nil
+}
+
+// splitAccounts returns as optional the accounts that are needed only if the others lack an update.
+// Those are the initial ones of a user who left them before the first release and was sent no
+// chat: they forward each update as it arrives. Reading them all would make every host wait for
+// the closing relay. A fault of a disk or clock can hit the forward alone.
+func (h *Host) splitAccounts(user int, accounts []population.Account) (required, optional []population.Account) {
+	changes := h.users.ListChanges(user)
+	if len(changes) == 0 || changes[len(changes)-1].At >= h.settings.FirstRelease || h.needsClientAudit(user) || h.settings.Scenario.NeedsMachine() {
+		return accounts, nil
+	}
+	initial := h.users.ListAccounts(user)
+	for _, account := range accounts {
+		if slices.Contains(initial, account) && !slices.ContainsFunc(changes[len(changes)-1].Relays, func(relay int) bool {
+			return population.FormatRelayDomain(relay) == account.Address.Domain()
+		}) {
+			optional = append(optional, account)
+		} else {
+			required = append(required, account)
+		}
+	}
+	return required, optional
+}
+
+// readMailbox returns the events of the mail of account, or none if its relay is gone or is lost meanwhile.
+func (h *Host) readMailbox(ctx context.Context, user int, account population.Account, recorder *observe.Recorder) ([]history.Event, error) {
+	domain, started := account.Address.Domain(), time.Now()
+	ctx, cancel := h.cancelOnLoss(ctx, domain)
+	defer cancel()
+	for attempt := 1; !h.isRelayGone(domain); attempt++ {
+		var events []history.Event
 		err := h.scanMailbox(ctx, user, account, func(mail observe.Mail) {
 			if event, isRecorded := recorder.InspectMail(mail); isRecorded {
 				event.Flags |= history.Audited
 				events = append(events, event)
 			}
 		})
-		if err != nil {
-			return fmt.Errorf("read the mailbox %s: %w", account.Address, err)
+		if err == nil {
+			return events, nil
+		}
+		h.logger.Warn("cannot read a mailbox", "user", user, "attempt", attempt, "error", err)
+		isLast := attempt >= maxMailboxAttempts && time.Since(started) > h.settings.LossDetectionTimeout
+		if (isLast || clock.System().Sleep(ctx, retryBackoff.Delay(attempt-1)) != nil) && !h.isRelayGone(domain) {
+			return nil, err
 		}
 	}
-	h.history.Append(events...)
-	return nil
+	return nil, nil
 }
 
 // scanMailbox calls visit for each mail of account, and changes nothing. It

@@ -21,6 +21,8 @@ type Counts struct {
 	AuditedUsers int
 	// AuditedByClient is the number of those for whom it ran a real client.
 	AuditedByClient int
+	// SkippedMailboxes is the number of former mailboxes that the audit did not need.
+	SkippedMailboxes int
 }
 
 // Add adds other to c.
@@ -33,10 +35,11 @@ func (c *Counts) Add(other Counts) {
 	c.StoredMessages += other.StoredMessages
 	c.AuditedUsers += other.AuditedUsers
 	c.AuditedByClient += other.AuditedByClient
+	c.SkippedMailboxes += other.SkippedMailboxes
 }
 
 // ComputeExpectedCounts returns the counts of a partition after a complete run.
-// AuditedByClient depends on the speed of the host, and stays 0.
+// AuditedByClient and SkippedMailboxes depend on the run, and stay 0.
 func ComputeExpectedCounts(users *population.Population, partition Partition) Counts {
 	var counts Counts
 	for user := range partition.ScanUsers(users) {

@@ -46,8 +46,12 @@ type Settings struct {
 	Environment []string
 	// CPUProfileDirectory, if set, receives a CPU profile of each phase.
 	CPUProfileDirectory string
-	// LostRelays are the relays that the audit skips, because their hosts are lost.
-	LostRelays []string
+	// LossDetectionTimeout is the real time in which the loss of a host becomes known.
+	LossDetectionTimeout time.Duration
+	// AuditDeadline, if set, is the real time after which the audit starts no further user.
+	AuditDeadline time.Time
+	// FirstRelease is the time of the schedule at which the first hold ends.
+	FirstRelease time.Duration
 	// SeedTime is the time that the ages of contacts count back from.
 	SeedTime time.Time
 	// ResumedStart is the origin of the schedule if this process continues the

@@ -99,6 +99,20 @@ func (n *Network) HasRelay(domain string) bool {
 	return slices.ContainsFunc(n.nodes, func(candidate *Node) bool { return candidate.entry.Domain == domain })
 }
 
+// SetLostHosts also ends every WaitUntilRedundant, because a node may be on one of hosts.
+func (n *Network) SetLostHosts(hosts []int) { n.lostHosts.Store(&hosts) }
+
+// HasLostNode reports whether a node of the relay at domain was on a lost host.
+func (n *Network) HasLostNode(domain string) bool {
+	lost := n.lostHosts.Load()
+	return lost != nil && slices.ContainsFunc(n.listMembers(domain), func(member *Node) bool { return slices.Contains(*lost, member.ports.hostIndex) })
+}
+
+// ListRemoteNodes returns the nodes on another host.
+func (n *Network) ListRemoteNodes(host int) []*Node {
+	return slices.DeleteFunc(slices.Clone(n.remoteNodes), func(candidate *Node) bool { return candidate.ports.hostIndex != host })
+}
+
 // ListRelaysLostWith returns the domains of the relays that have no majority of their
 // nodes outside the given hosts.
 func (n *Network) ListRelaysLostWith(hosts []int) (domains []string) {

@@ -102,8 +102,9 @@ type Network struct {
 	// cpuProfileTarget is set between StartCPUProfiles and SaveCPUProfiles.
 	cpuProfileTarget atomic.Pointer[cpuProfileTarget]
 	// coreLimit is the argument of LimitCores.
-	coreLimit   atomic.Int64
-	hasLostHost atomic.Bool
+	coreLimit atomic.Int64
+	// lostHosts is the argument of SetLostHosts, or nil.
+	lostHosts atomic.Pointer[[]int]
 	// remoteNodes run on other hosts. They appear only in the network files.
 	remoteNodes []*Node
 

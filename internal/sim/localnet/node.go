@@ -75,6 +75,9 @@ func (p *process) hasExited() bool {
 // Name returns the domain, with a suffix for nodes 2 and 3 of a replicated relay.
 func (n *Node) Name() string { return n.name }
 
+// Domain returns the domain of the node's relay.
+func (n *Node) Domain() string { return n.entry.Domain }
+
 // Directory returns the directory for `vostok relay --dir`.
 func (n *Node) Directory() string { return n.directory }
 

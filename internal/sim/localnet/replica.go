@@ -113,7 +113,7 @@ func (n *Node) FindLeader(ctx context.Context) int {
 // WaitUntilRedundant returns once the node's relay has a leader and two
 // followers. It returns at once for a one-node relay.
 func (n *Node) WaitUntilRedundant(ctx context.Context) error {
-	for n.isReplicated() && !n.network.hasLostHost.Load() {
+	for n.isReplicated() && n.network.lostHosts.Load() == nil {
 		status, err := server.GetStatus(ctx, n.directory)
 		if err == nil && status.Cluster != nil && status.Cluster.IsRedundant() {
 			break
@@ -126,9 +126,6 @@ func (n *Node) WaitUntilRedundant(ctx context.Context) error {
 	}
 	return nil
 }
-
-// StopWaitingForRedundancy ends every WaitUntilRedundant, because a node may be on a lost host.
-func (n *Network) StopWaitingForRedundancy() { n.hasLostHost.Store(true) }
 
 // waitUntilRedundant waits for all replicated relays after their start.
 func (n *Network) waitUntilRedundant(ctx context.Context) error {

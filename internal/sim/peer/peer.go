@@ -1,9 +1,9 @@
 // Package peer lets the hosts of a run agree on a few values, and on which hosts are
 // lost, and lets them exchange the events that their checkers need.
 //
-// In each round of [Group.ComputeMaximum], the first host that is not lost reads
-// the values of all hosts, and the others read its result. Hosts only read from each
-// other, over plain HTTP.
+// In each round of [Group.ComputeMaximum], the coordinator, which is the first host that is
+// not lost, reads the values of all hosts, and the others read its result. Hosts only read
+// from each other, over plain HTTP.
 package peer
 
 import (
@@ -31,6 +31,7 @@ const (
 	lingerTimeout = 30 * time.Second
 	// maxConcurrentTransfers bounds the memory of Exchange.
 	maxConcurrentTransfers = 32
+	offerResource          = "offer"
 )
 
 // ErrMismatch means that another host runs another scenario or host list.
@@ -46,14 +47,22 @@ type Options struct {
 	// SilenceTimeout is how long a host may fail to answer before it counts as
 	// lost. A host that answers may take any time to reach a round.
 	SilenceTimeout time.Duration
+	// StartTimeout replaces SilenceTimeout in the first round, if it is longer.
+	StartTimeout time.Duration
+}
+
+// loss describes a lost host.
+type loss struct {
+	Failure    string
+	LastAnswer time.Time
 }
 
 // round is a host's own value until IsFinal, and then the result.
 type round struct {
 	Value   string
 	IsFinal bool
-	// Lost maps the index of each lost host to its failure.
-	Lost map[int]string
+	// Lost has the index of each lost host as a key.
+	Lost map[int]loss
 }
 
 // Group is one host's membership. Its methods must not be called concurrently.
@@ -61,21 +70,24 @@ type Group struct {
 	options Options
 	server  *http.Server
 	client  *http.Client
-	lost    map[int]string
+	lost    map[int]loss
+	// lastAnswers has an entry for each host. Concurrent reads are from different hosts.
+	lastAnswers []time.Time
 
 	mutex  sync.Mutex
 	rounds []round
 	// readCount is the number of reads of the newest result.
 	readCount int
-	// getEvents is set by Exchange.
-	getEvents func(host int) [][]byte
+	// getOffer is set by Exchange.
+	getOffer func(host int) [][]byte
 	// changed is closed and replaced when one of these fields changes.
 	changed chan struct{}
 }
 
 // Join starts to listen on this host's address.
 func Join(options Options) (*Group, error) {
-	g := &Group{options: options, lost: map[int]string{}, changed: make(chan struct{})}
+	g := &Group{options: options, lost: map[int]loss{}, changed: make(chan struct{})}
+	g.lastAnswers = slices.Repeat([]time.Time{time.Now()}, len(options.Hosts))
 	if len(options.Hosts) <= 1 {
 		return g, nil
 	}
@@ -85,7 +97,7 @@ func Join(options Options) (*Group, error) {
 		return nil, fmt.Errorf("listen for the other hosts: %w", err)
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /v2/{run}/{resource}/{number}", g.serveResource)
+	mux.HandleFunc("GET /v3/{run}/{resource}/{number}", g.serveResource)
 	g.server = &http.Server{Handler: mux, ReadHeaderTimeout: pollTimeout}
 	g.client = &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{Timeout: pollTimeout}).DialContext, ResponseHeaderTimeout: 2 * pollTimeout}}
 	go g.server.Serve(listener) //nolint:errcheck // Serve retries failed accepts, and returns only after Close.
@@ -124,18 +136,20 @@ func (g *Group) ComputeMaximum(ctx context.Context, value string) (string, error
 		return "", err
 	}
 	g.update(func() { g.rounds[number] = result })
-	if maps.Copy(g.lost, result.Lost); result.Lost[g.options.Index] != "" {
-		return "", fmt.Errorf("the other hosts have continued without this one: %s", result.Lost[g.options.Index])
+	if maps.Copy(g.lost, result.Lost); g.isLost(g.options.Index) {
+		return "", fmt.Errorf("the other hosts have continued without this one: %s", g.lost[g.options.Index].Failure)
 	}
 	return result.Value, nil
 }
 
 func (g *Group) findResult(ctx context.Context, number int) (result round, err error) {
 	for index := range g.options.Index {
-		if g.lost[index] != "" {
+		if g.isLost(index) {
 			continue
 		}
 		if err := g.readJSON(ctx, index, "result", number, &result); err == nil {
+			// A result shows that the other hosts ran, in case this one becomes the coordinator.
+			g.lastAnswers = slices.Repeat([]time.Time{time.Now()}, len(g.options.Hosts))
 			return result, nil
 		} else if err := g.markLost(ctx, index, err); err != nil {
 			return result, err
@@ -144,7 +158,7 @@ func (g *Group) findResult(ctx context.Context, number int) (result round, err e
 	replies, failures := make([]round, len(g.options.Hosts)), make([]error, len(g.options.Hosts))
 	var readers sync.WaitGroup
 	for index := range replies {
-		if index != g.options.Index && g.lost[index] == "" {
+		if index != g.options.Index && !g.isLost(index) {
 			readers.Go(func() { failures[index] = g.readJSON(ctx, index, "value", number, &replies[index]) })
 		}
 	}
@@ -168,45 +182,81 @@ func (g *Group) markLost(ctx context.Context, index int, failure error) error {
 	if ctx.Err() != nil || errors.Is(failure, ErrMismatch) {
 		return failure
 	}
-	g.lost[index] = failure.Error()
+	g.lost[index] = loss{failure.Error(), g.lastAnswers[index]}
 	return nil
 }
 
 // ListLost returns the indexes of the lost hosts, ascending.
 func (g *Group) ListLost() []int { return slices.Sorted(maps.Keys(g.lost)) }
 
-// Exchange offers each host the concatenation of getEvents for its index, and calls
-// receive, one call at a time, with what each other host offers this one. Afterwards
-// ListLost has every host whose offer is missing.
-func (g *Group) Exchange(ctx context.Context, getEvents func(host int) [][]byte, receive func([]byte) error) error {
-	g.update(func() { g.getEvents = getEvents })
+// GetLastAnswer returns when a lost host was last known to run.
+func (g *Group) GetLastAnswer(index int) time.Time { return g.lost[index].LastAnswer }
+
+func (g *Group) isLost(index int) bool {
+	_, found := g.lost[index]
+	return found
+}
+
+// isCoordinator reports whether all hosts before this one are lost.
+func (g *Group) isCoordinator() bool {
+	for index := range g.options.Index {
+		if !g.isLost(index) {
+			return false
+		}
+	}
+	return true
+}
+
+// Exchange offers each host the concatenation of getOffer for its index, and calls
+// receive, one call at a time, with what each other host offers this one. It returns the
+// hosts whose offers are missing, ascending. A host that passes no receive reads nothing.
+func (g *Group) Exchange(ctx context.Context, getOffer func(host int) [][]byte, receive func([]byte) error) (missing []int, err error) {
+	return g.exchange(ctx, getOffer, receive, func() bool { return receive != nil })
+}
+
+// Gather calls receive on the coordinator with the offer of each other host that is
+// not lost, one call at a time. It reports whether this host was the coordinator.
+func (g *Group) Gather(ctx context.Context, offer []byte, receive func([]byte) error) (isCoordinator bool, err error) {
+	_, err = g.exchange(ctx, func(int) [][]byte { return [][]byte{offer} }, receive, func() bool {
+		isCoordinator = g.isCoordinator()
+		return isCoordinator
+	})
+	return isCoordinator, err
+}
+
+// exchange calls isReader once, when every host has made its offer.
+func (g *Group) exchange(ctx context.Context, getOffer func(host int) [][]byte, receive func([]byte) error, isReader func() bool) (missing []int, err error) {
+	// The last round of the previous exchange has ended, so nobody still reads its offer.
+	g.update(func() { g.getOffer = getOffer })
 	if _, err := g.ComputeMaximum(ctx, ""); err != nil {
-		return err
+		return nil, err
 	}
 	var mutex sync.Mutex
 	var transfers errgroup.Group
 	transfers.SetLimit(maxConcurrentTransfers)
-	lost := maps.Clone(g.lost)
-	for offset := 1; offset < len(g.options.Hosts); offset++ {
-		if index := (g.options.Index + offset) % len(g.options.Hosts); lost[index] == "" {
+	lost, isCoordinator, hasToRead := g.ListLost(), g.isCoordinator(), isReader()
+	missing = slices.Clone(lost)
+	for offset := 1; offset < len(g.options.Hosts) && hasToRead; offset++ {
+		if index := (g.options.Index + offset) % len(g.options.Hosts); !slices.Contains(lost, index) {
 			transfers.Go(func() error {
-				content, err := g.read(ctx, index, "events", g.options.Index)
+				content, err := g.read(ctx, index, offerResource, g.options.Index)
 				mutex.Lock()
 				defer mutex.Unlock()
-				if err != nil {
+				if err == nil {
+					return receive(content)
+				}
+				// Only the coordinator decides who is lost.
+				if missing = append(missing, index); isCoordinator || ctx.Err() != nil || errors.Is(err, ErrMismatch) {
 					return g.markLost(ctx, index, err)
 				}
-				return receive(content)
+				return nil
 			})
 		}
 	}
-	err := transfers.Wait()
-	// A host that is lost after this point has delivered its events, and is no loss to this one.
-	missing := g.lost
-	g.lost = lost
+	err = transfers.Wait()
 	_, barrierErr := g.ComputeMaximum(ctx, "")
-	g.lost = missing
-	return errors.Join(err, barrierErr)
+	slices.Sort(missing)
+	return missing, errors.Join(err, barrierErr)
 }
 
 // Close waits until the other hosts have read this one's last result, or until ctx
@@ -217,8 +267,8 @@ func (g *Group) Close(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, lingerTimeout)
 	defer cancel()
-	if lost := g.ListLost(); len(g.rounds) > 0 && (g.options.Index == 0 || len(lost) >= g.options.Index && lost[g.options.Index-1] == g.options.Index-1) {
-		g.waitUntil(ctx, func() bool { return g.readCount >= len(g.options.Hosts)-len(lost)-1 })
+	if len(g.rounds) > 0 && g.isCoordinator() {
+		g.waitUntil(ctx, func() bool { return g.readCount >= len(g.options.Hosts)-len(g.lost)-1 })
 	}
 	g.client.CloseIdleConnections()
 	_ = g.server.Shutdown(ctx) // It completes responses in progress, and fails only when ctx ends.
@@ -269,23 +319,23 @@ func (g *Group) serveResource(writer http.ResponseWriter, request *http.Request)
 	ctx, cancel := context.WithTimeout(request.Context(), pollTimeout)
 	defer cancel()
 	var selected round
-	var getEvents func(int) [][]byte
+	var getOffer func(int) [][]byte
 	resource := request.PathValue("resource")
 	if resource == "position" {
 		_ = json.NewEncoder(writer).Encode(g.countFinishedRounds())
 		return
 	}
 	switch isReady := g.waitUntil(ctx, func() bool {
-		if getEvents = g.getEvents; resource == "events" || number >= len(g.rounds) {
-			return resource == "events" && getEvents != nil
+		if getOffer = g.getOffer; resource == offerResource || number >= len(g.rounds) {
+			return resource == offerResource && getOffer != nil
 		}
 		selected = g.rounds[number]
 		return selected.IsFinal || resource == "value"
 	}); {
 	case !isReady:
 		writer.WriteHeader(http.StatusNoContent)
-	case resource == "events":
-		for _, part := range getEvents(number) {
+	case resource == offerResource:
+		for _, part := range getOffer(number) {
 			_, _ = writer.Write(part)
 		}
 	default:
@@ -310,9 +360,17 @@ func (g *Group) readJSON(ctx context.Context, index int, resource string, number
 
 // read waits for a resource of another host for as long as that host answers.
 func (g *Group) read(ctx context.Context, index int, resource string, number int) ([]byte, error) {
-	url := fmt.Sprintf("http://%s/v2/%s/%s/%d", g.options.Hosts[index], g.options.RunID, resource, number)
+	url := fmt.Sprintf("http://%s/v3/%s/%s/%d", g.options.Hosts[index], g.options.RunID, resource, number)
+	timeout := g.options.SilenceTimeout
+	if number == 0 && resource != offerResource {
+		timeout = max(timeout, g.options.StartTimeout)
+	}
 	for lastAnswer := time.Now(); ; {
-		status, content, err := g.request(ctx, url)
+		// Each pair of hosts reads an offer once, so its connection is not kept.
+		status, content, err := g.request(ctx, url, resource != offerResource)
+		if err == nil {
+			g.lastAnswers[index] = time.Now()
+		}
 		switch {
 		case err == nil && status == http.StatusOK:
 			return content, nil
@@ -321,8 +379,8 @@ func (g *Group) read(ctx context.Context, index int, resource string, number int
 			continue
 		case err == nil:
 			return nil, ErrMismatch
-		case time.Since(lastAnswer) > g.options.SilenceTimeout:
-			return nil, fmt.Errorf("no answer for %v: %w", g.options.SilenceTimeout, err)
+		case time.Since(lastAnswer) > timeout:
+			return nil, fmt.Errorf("no answer for %v: %w", timeout, err)
 		}
 		select {
 		case <-ctx.Done():
@@ -332,13 +390,14 @@ func (g *Group) read(ctx context.Context, index int, resource string, number int
 	}
 }
 
-func (g *Group) request(ctx context.Context, url string) (status int, content []byte, err error) {
+func (g *Group) request(ctx context.Context, url string, keepsConnection bool) (status int, content []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout+g.options.SilenceTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return 0, nil, err
 	}
+	request.Close = !keepsConnection
 	response, err := g.client.Do(request)
 	if err != nil {
 		return 0, nil, err

@@ -87,16 +87,34 @@ func TestSurvivorsAgreeOnLostHostsAndExchangeEvents(t *testing.T) {
 				t.Errorf("host %d got %q with error %v and the lost hosts %v, expected \"4\" and %v", index, value, err, group.ListLost(), lost)
 			}
 			var received []string
-			err = group.Exchange(t.Context(), func(host int) [][]byte { return [][]byte{[]byte("for "), fmt.Append(nil, host)} }, func(events []byte) error {
+			missing, err := group.Exchange(t.Context(), func(host int) [][]byte { return [][]byte{[]byte("for "), fmt.Append(nil, host)} }, func(events []byte) error {
 				received = append(received, string(events))
 				return nil
 			})
-			if expected := slices.Repeat([]string{fmt.Sprint("for ", index)}, 2); errors.Join(err, group.Close(t.Context())) != nil || !slices.Equal(received, expected) {
-				t.Errorf("host %d received %q with error %v, expected %q", index, received, err, expected)
+			if expected := slices.Repeat([]string{fmt.Sprint("for ", index)}, 2); err != nil || !slices.Equal(received, expected) || !slices.Equal(missing, lost) {
+				t.Errorf("host %d received %q with error %v and the missing hosts %v, expected %q and %v", index, received, err, missing, expected, lost)
+			}
+			received = nil
+			isCoordinator, err := group.Gather(t.Context(), fmt.Append(nil, index), func(offer []byte) error {
+				received = append(received, string(offer))
+				return nil
+			})
+			slices.Sort(received)
+			if expected := map[int][]string{1: {"2", "4"}}[index]; errors.Join(err, group.Close(t.Context())) != nil || isCoordinator != (index == 1) || !slices.Equal(received, expected) {
+				t.Errorf("host %d gathered %q with error %v, and isCoordinator is %t; expected %q", index, received, err, isCoordinator, expected)
 			}
 		})
 	}
 	workers.Wait()
+}
+
+func TestFirstRoundWaitsForAHostThatStartsLate(t *testing.T) {
+	first := joinGroup(t, Options{Hosts: reserveAddresses(t, 2), RunID: "run", SilenceTimeout: time.Nanosecond, StartTimeout: time.Hour})
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if value, err := first.ComputeMaximum(ctx, "a"); err == nil {
+		t.Errorf("got %q with the lost hosts %v, expected the round to wait for host 1", value, first.ListLost())
+	}
 }
 
 func TestHostOfAnotherRunIsAnError(t *testing.T) {

@@ -22,6 +22,7 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/check"
+	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/timeline"
 )
 
@@ -32,6 +33,9 @@ const (
 
 // HostFilePattern matches the name of every host's result.
 const HostFilePattern = "host-*.json"
+
+// CopiesDirectoryName is the subdirectory in which the coordinator keeps the results of all hosts.
+const CopiesDirectoryName = "all-hosts"
 
 // FormatHostFileName returns the name of the result of the host with the given index.
 func FormatHostFileName(index int) string { return fmt.Sprintf("host-%d.json", index) }
@@ -44,8 +48,9 @@ func Remove(directory string, hostFilePatterns ...string) error {
 	}
 	for _, entry := range entries {
 		for _, pattern := range append(hostFilePatterns, "report.json", "report.html") {
-			if matches, _ := filepath.Match(pattern, entry.Name()); matches {
-				err = errors.Join(err, os.Remove(filepath.Join(directory, entry.Name())))
+			if matches, _ := filepath.Match(pattern, entry.Name()); matches && !entry.IsDir() {
+				// Hosts that share directory remove the same files.
+				err = errors.Join(err, os.RemoveAll(filepath.Join(directory, entry.Name())))
 			}
 		}
 	}
@@ -64,6 +69,8 @@ type Run struct {
 	Commit string `json:"commit"`
 	// Faults are the entries of the scenario.
 	Faults []ConfiguredFault `json:"configured_faults,omitempty"`
+	// Delays are the thresholds of the faults' effects.
+	Delays check.DelayThresholds `json:"delay_thresholds,omitzero"`
 	// Notes state everything that was shortened, sampled or skipped.
 	Notes []string `json:"notes,omitempty"`
 }
@@ -121,7 +128,7 @@ const (
 	PhaseRelease = "release"
 	// PhaseSettle lasts until the relays are idle.
 	PhaseSettle = "settle"
-	// PhaseAudit has the later fetches: every mailbox is read, some also by a real client.
+	// PhaseAudit has the later fetches: the mailboxes are read, some also by a real client.
 	PhaseAudit = "audit"
 )
 
@@ -219,10 +226,23 @@ func WriteHost(directory string, host Host) error {
 	if err != nil {
 		return fmt.Errorf("encode host result: %w", err)
 	}
+	return writeHostFile(directory, host.Index, append(data, '\n'))
+}
+
+// CopyHost saves in directory the content of another host's file.
+func CopyHost(directory string, content []byte) error {
+	host, err := parseHost(content)
+	if err != nil {
+		return fmt.Errorf("read another host's result: %w", err)
+	}
+	return writeHostFile(directory, host.Index, content)
+}
+
+func writeHostFile(directory string, index int, content []byte) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return fmt.Errorf("create report directory: %w", err)
 	}
-	return atomicfile.Write(filepath.Join(directory, FormatHostFileName(host.Index)), append(data, '\n'), 0o644)
+	return atomicfile.Write(filepath.Join(directory, FormatHostFileName(index)), content, 0o644)
 }
 
 func (h *Host) validate() error {
@@ -247,8 +267,8 @@ func parseHost(data []byte) (Host, error) {
 	return host, host.validate()
 }
 
-// visitHosts calls visit for each host file in directory or below it.
-func visitHosts(directory string, visit func(Host) error) error {
+// visitHosts calls visit for each host file in directory or below it, unless its digest is in visited.
+func visitHosts(directory string, visited map[uint64]bool, visit func(Host) error) error {
 	return filepath.WalkDir(directory+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
@@ -257,9 +277,10 @@ func visitHosts(directory string, visit func(Host) error) error {
 			return nil
 		}
 		data, err := os.ReadFile(path)
-		if err != nil {
+		if err != nil || visited[history.Digest(data)] {
 			return err
 		}
+		visited[history.Digest(data)] = true
 		host, err := parseHost(data)
 		if err == nil {
 			err = visit(host)

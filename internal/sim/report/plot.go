@@ -2,7 +2,6 @@ package report
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -12,24 +11,26 @@ import (
 	"example.org/vostok/internal/sim/timeline"
 )
 
-// The geometry of a plot, in SVG user units. All plots share the time axis.
+// The geometry of a plot. All plots share the time axis. Horizontal positions are percentages and
+// vertical ones pixels, so that the text keeps its size on a narrow screen.
 const (
-	plotLeft, plotRight = 170.0, 880.0
-	plotTop, plotHeight = 10.0, 160.0
-	faultRowHeight      = 16.0
-	labelHeight         = 24.0
-	minFaultWidth       = 2.0
-	maxTickCount        = 8
+	plotWidth, minFaultWidth         = 100.0, 0.4
+	plotTop, plotHeight              = 10.0, 140.0
+	faultRowHeight, faultLabelHeight = 28.0, 17.0
+	labelHeight                      = 24.0
+	maxTickCount                     = 6
 )
 
 // plot is one figure of report.html.
 type plot struct {
 	Title string
 	// Bottom is the position of the time axis, and Height includes its labels.
-	Left, Right, Top, Bottom, Height float64
-	XTicks, YTicks                   []tick
-	Lines                            []line
-	Bars                             []bar
+	Top, Bottom, Height float64
+	XTicks, YTicks      []tick
+	Lines               []line
+	// RowLabels name the rows of Bars.
+	RowLabels []tick
+	Bars      []bar
 	// Marks show the faults above a line plot, and Jumps the calendar jumps.
 	Marks []bar
 	Jumps []tick
@@ -50,9 +51,9 @@ type line struct {
 
 type bar struct {
 	X, Y, Width float64
-	// Label is drawn after the bar, and Description shown on hover.
-	Label, Description string
-	IsPermanent        bool
+	// Description is shown on hover.
+	Description string
+	IsPermanent bool
 }
 
 // timeAxis maps simulated seconds to positions.
@@ -62,11 +63,11 @@ type timeAxis struct {
 }
 
 func (a timeAxis) getPosition(seconds float64) float64 {
-	return math.Round(plotLeft + (plotRight-plotLeft)*min(max(seconds/a.lengthSeconds, 0), 1))
+	return math.Round(10*plotWidth*min(max(seconds/a.lengthSeconds, 0), 1)) / 10
 }
 
 func (a timeAxis) newPlot(title string, height float64) plot {
-	result := plot{Title: title, Left: plotLeft, Right: plotRight, Top: plotTop, Bottom: plotTop + height, Height: plotTop + height + labelHeight}
+	result := plot{Title: title, Top: plotTop, Bottom: plotTop + height, Height: plotTop + height + labelHeight}
 	for _, jump := range a.course.Jumps {
 		result.Jumps = append(result.Jumps, tick{a.getPosition(a.course.RemoveJumps(jump.Start).Seconds()), "+" + formatNumber(jump.Length.Hours()/24) + " d"})
 	}
@@ -168,60 +169,38 @@ func (a timeAxis) buildLinePlot(title string, allowsLogarithm bool, lines ...lin
 		}
 	}
 	for _, fault := range a.course.Faults {
-		result.Marks = append(result.Marks, a.newBar(fault, plotTop))
+		result.Marks = append(result.Marks, a.newBar(fault, 0))
 	}
 	return result
 }
 
 // newBar extends a permanent fault to the end of the axis.
-func (a timeAxis) newBar(fault timeline.Fault, middle float64) bar {
+func (a timeAxis) newBar(fault timeline.Fault, top float64) bar {
 	start, end := a.getPosition(fault.StartSeconds), a.getPosition(fault.EndSeconds)
 	period := fmt.Sprintf("%.0f s to %.0f s", fault.StartSeconds, fault.EndSeconds)
 	if fault.IsPermanent {
-		end, period = plotRight, fmt.Sprintf("from %.0f s on", fault.StartSeconds)
+		end, period = plotWidth, fmt.Sprintf("from %.0f s on", fault.StartSeconds)
 	}
 	return bar{
-		X: start, Y: middle, Width: max(end-start, minFaultWidth), IsPermanent: fault.IsPermanent,
-		Label: strings.ReplaceAll(strings.ReplaceAll(fault.Target, ".test", ""), "client process", "process"), Description: fault.Kind + " " + fault.Target + ", " + period,
+		X: start, Y: top, Width: max(math.Round(10*(end-start))/10, minFaultWidth), IsPermanent: fault.IsPermanent,
+		Description: fault.Kind + " " + fault.Target + ", " + period,
 	}
 }
 
-// buildFaultPlot has rows for each kind of fault, as many as keep its labels apart.
-// Faults of a kind that start together share a bar.
+// buildFaultPlot has a labelled row for each entry of the scenario, in order of their starts.
 func (a timeAxis) buildFaultPlot() plot {
-	const characterWidth, maxRowsPerKind = 6.0, 6
-	byKind := map[string][]bar{}
-	var previous timeline.Fault
-	sharedCount := 1
-	for _, fault := range a.course.Faults {
-		bars := byKind[fault.Kind]
-		if sharedCount++; fault.Kind == previous.Kind && fault.StartSeconds == previous.StartSeconds && len(bars) > 0 {
-			last := &bars[len(bars)-1]
-			last.Label, last.Description = fmt.Sprintf("%d targets", sharedCount), last.Description+"\n"+a.newBar(fault, 0).Description
-			continue
-		}
-		byKind[fault.Kind], previous, sharedCount = append(bars, a.newBar(fault, 0)), fault, 1
-	}
 	var labels []tick
 	var bars []bar
-	rowCount := 0
-	getMiddle := func(row int) float64 { return plotTop + faultRowHeight*(float64(row)+0.5) }
-	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
-		var rowEnds []float64
-		for _, next := range byKind[kind] {
-			row := slices.IndexFunc(rowEnds, func(end float64) bool { return end < next.X })
-			if row < 0 && len(rowEnds) < maxRowsPerKind {
-				row, rowEnds = len(rowEnds), append(rowEnds, 0)
-			} else if row < 0 {
-				row, next.Label = len(rowEnds)-1, ""
-			}
-			next.Y, rowEnds[row] = getMiddle(rowCount+row), max(rowEnds[row], next.X+next.Width+characterWidth*float64(len(next.Label)+1))
-			bars = append(bars, next)
+	tops := map[string]float64{}
+	for _, fault := range a.course.Faults {
+		if _, found := tops[fault.Key]; !found {
+			tops[fault.Key] = plotTop + faultRowHeight*float64(len(labels)) + faultLabelHeight
+			labels = append(labels, tick{tops[fault.Key], formatFaultTitle(fault.Key, fault.Kind)})
 		}
-		labels, rowCount = append(labels, tick{getMiddle(rowCount), kind}), rowCount+len(rowEnds)
+		bars = append(bars, a.newBar(fault, tops[fault.Key]))
 	}
-	result := a.newPlot("Faults", faultRowHeight*float64(rowCount))
-	result.YTicks, result.Bars = labels, bars
+	result := a.newPlot("Faults", faultRowHeight*float64(len(labels)))
+	result.RowLabels, result.Bars = labels, bars
 	return result
 }
 

@@ -15,6 +15,9 @@ import (
 	"example.org/vostok/internal/check"
 )
 
+// maxShownErrors limits the errors on the page; report.json has all.
+const maxShownErrors = 10
+
 //go:embed report.html.tmpl
 var pageTemplate string
 
@@ -114,8 +117,7 @@ func (r *Report) buildMainTables() []table {
 	costs.addRow("stored bytes per delivery", r.StoredBytesPerDelivery)
 	costs.addRow("peak memory of the largest relay", fmt.Sprintf("%d MiB", r.RelayPeakMemoryBytes>>20))
 	return slices.DeleteFunc([]table{
-		latencies, costs, r.buildPhaseTable(slices.Sorted(maps.Keys(r.Operations))), buildCountTable("Fault", "Fired", r.FaultsFired),
-		buildCountTable("Cause of a second set", "Contacts", r.SecondSets), buildCountTable("Cause of an exemption", "Deliveries", r.Exemptions),
+		latencies, costs, r.buildPhaseTable(slices.Sorted(maps.Keys(r.Operations))),
 	}, func(section table) bool { return len(section.Rows) == 0 })
 }
 
@@ -143,8 +145,8 @@ func (r *Report) describeVerdict() string {
 		return "Failed: " + err.Error() + "."
 	}
 	verdict := "Passed: no violations."
-	if len(r.LostHosts) > 0 {
-		verdict = fmt.Sprintf("Passed: no violations in the %.1f%% of the pairs that were judged. %d of %d hosts were lost.", 100*r.JudgedShare, len(r.LostHosts), r.HostCount)
+	if r.isPartial() {
+		verdict = fmt.Sprintf("Passed: no violations in the %.1f%% of the pairs that were judged.", 100*r.JudgedShare)
 	}
 	if exemptCount, secondSetCount := sumCounts(r.Exemptions), sumCounts(r.SecondSets); exemptCount+secondSetCount > 0 {
 		verdict += fmt.Sprintf(" Exempt from the checks: %d deliveries and %d second sets.", exemptCount, secondSetCount)
@@ -153,6 +155,41 @@ func (r *Report) describeVerdict() string {
 		verdict += " These optional faults never took effect: " + unfired + "."
 	}
 	return verdict
+}
+
+func (r *Report) isPartial() bool {
+	return len(r.LostHosts) > 0 || r.Counters[check.CounterUsersNotAudited]+r.Counters[check.CounterPairsNotJudged] > 0
+}
+
+// describeCoverage says which pairs have no verdict, or returns "".
+func (r *Report) describeCoverage() string {
+	if !r.isPartial() {
+		return ""
+	}
+	text := fmt.Sprintf("%.1f%% of the pairs of a mover and a contact were judged.", 100*r.JudgedShare)
+	if len(r.LostHosts) > 0 {
+		text += fmt.Sprintf(" %d of %d hosts were lost. A pair has no verdict if one of its users was on one, or if it failed and one of their relays was.", len(r.LostHosts), r.HostCount)
+	}
+	if count := r.Counters[check.CounterUsersNotAudited]; count > 0 {
+		text += fmt.Sprintf(" The audit had no time for %s, chosen at random.", formatAmount(count, "user"))
+	}
+	return text
+}
+
+// formatCount separates the thousands.
+func formatCount(count int64) string {
+	if count < 1000 {
+		return fmt.Sprint(count)
+	}
+	return fmt.Sprintf("%s,%03d", formatCount(count/1000), count%1000)
+}
+
+// formatAmount takes a noun with a regular plural.
+func formatAmount(count int64, noun string) string {
+	if count != 1 {
+		noun += "s"
+	}
+	return formatCount(count) + " " + noun
 }
 
 func sumCounts(counts map[string]int64) (total int64) {
@@ -180,6 +217,15 @@ func (r *Report) Print(w io.Writer) {
 		_ = columns.Flush() // Like fmt.Fprint, Print leaves write errors to w.
 		fmt.Fprintln(w)
 	}
+	for _, fault := range r.describeFaults() {
+		fmt.Fprintf(w, "%s: %s\n", fault.Title, strings.Join(fault.Sentences, " "))
+	}
+	for _, exemption := range r.listExemptions() {
+		fmt.Fprintf(w, "Exempt: %s (%s). %s\n", exemption.Subject, exemption.Key, exemption.Reason)
+	}
+	if coverage := r.describeCoverage(); coverage != "" {
+		fmt.Fprintln(w, coverage)
+	}
 	for _, note := range r.Notes {
 		fmt.Fprintln(w, "Note:", note)
 	}
@@ -190,17 +236,21 @@ func (r *Report) Print(w io.Writer) {
 }
 
 func (r *Report) renderHTML() ([]byte, error) {
-	page, err := template.New("report").Parse(pageTemplate)
+	page, err := template.New("report").Funcs(template.FuncMap{"formatCount": formatCount}).Parse(pageTemplate)
 	if err != nil {
 		return nil, err
 	}
 	var output bytes.Buffer
 	err = page.Execute(&output, map[string]any{
-		"Report":   r,
-		"Plots":    buildPlots(&r.Timeline),
-		"Start":    r.describeStart(),
-		"Verdict":  r.describeVerdict(),
-		"Promises": r.listPromises(),
+		"Report":     r,
+		"Plots":      buildPlots(&r.Timeline),
+		"Start":      r.describeStart(),
+		"Verdict":    r.describeVerdict(),
+		"Promises":   r.listPromises(),
+		"Coverage":   r.describeCoverage(),
+		"Exemptions": r.listExemptions(),
+		"Faults":     r.describeFaults(),
+		"Errors":     r.Errors[:min(len(r.Errors), maxShownErrors)],
 		"Tables": append(r.buildMainTables(), r.buildNodeTable(),
 			buildCountTable("Counter", "Value", r.Counters), buildCountTable("Maximum", "Value", r.Maxima)),
 	})

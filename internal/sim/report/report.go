@@ -15,12 +15,17 @@ import (
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/timeline"
 )
 
 // CounterFailedChanges is the key in Report.Counters of the attempts to add an address
 // that returned an error.
 const CounterFailedChanges = "failed_change_attempts"
+
+// CounterSkippedMailboxes is the key in Report.Counters of the former mailboxes that the audit
+// did not read, because the current ones had every update.
+const CounterSkippedMailboxes = "former_mailboxes_skipped"
 
 // Report is the content of report.json.
 type Report struct {
@@ -44,6 +49,8 @@ type Report struct {
 
 	Promises    check.Promises   `json:"promises"`
 	FaultsFired map[string]int64 `json:"faults_fired"`
+	// FaultResults say what each fault did.
+	FaultResults []FaultResult `json:"fault_results,omitempty"`
 	// SecondSets and Exemptions count what faults explain, by cause.
 	SecondSets        map[string]int64 `json:"second_sets"`
 	Exemptions        map[string]int64 `json:"excused"`
@@ -142,14 +149,14 @@ func (s Seconds) String() string {
 	return fmt.Sprintf("%.3f s", float64(s))
 }
 
-// Merge combines the host files in the directories and below them. It returns
+// Merge combines the host files in the directories and below them, and skips copies. It returns
 // an error for unreadable or inconsistent files; see Report.Err for the verdict.
 func Merge(directories ...string) (*Report, error) {
 	report := &Report{Version: formatVersion, MissingHosts: []int{}}
 	total, userHostCount := check.NewSummary(), 0
-	seen, isLost, hasFired := map[int]bool{}, map[int]bool{}, map[int]bool{}
+	seen, isLost, firedCounts, visited := map[int]bool{}, map[int]bool{}, map[int]int64{}, map[uint64]bool{}
 	for _, directory := range directories {
-		err := visitHosts(directory, func(host Host) error {
+		err := visitHosts(directory, visited, func(host Host) error {
 			if len(seen) == 0 {
 				report.Run = host.Run
 			}
@@ -157,7 +164,7 @@ func Merge(directories ...string) (*Report, error) {
 				return fmt.Errorf("is from the run %s, but earlier files are from %s", actual, expected)
 			}
 			if seen[host.Index] {
-				return fmt.Errorf("host %d appears twice", host.Index)
+				return fmt.Errorf("host %d appears twice, with different results", host.Index)
 			}
 			seen[host.Index] = true
 			if !host.HasOnlyRelays {
@@ -168,7 +175,7 @@ func Merge(directories ...string) (*Report, error) {
 			}
 			report.StartedAt = clock.Earliest(report.StartedAt, host.StartedAt)
 			for index, count := range host.FiredCounts {
-				hasFired[index] = hasFired[index] || count > 0
+				firedCounts[index] += count
 			}
 			total.Merge(host.Check)
 			for _, index := range host.LostHosts {
@@ -199,7 +206,7 @@ func Merge(directories ...string) (*Report, error) {
 	}
 	for index := range report.Faults {
 		// A host that was lost or has resumed may have fired the fault.
-		if !hasFired[index] && len(report.LostHosts)+len(report.ResumedHosts) == 0 {
+		if firedCounts[index] == 0 && len(report.LostHosts)+len(report.ResumedHosts) == 0 {
 			report.UnfiredFaults = append(report.UnfiredFaults, index)
 		}
 	}
@@ -208,6 +215,7 @@ func Merge(directories ...string) (*Report, error) {
 		report.Notes = append(report.Notes, fmt.Sprintf("%d hosts lost power and resumed. The CPU time, operations and bytes of their relays count only from then.", len(report.ResumedHosts)))
 	}
 	report.setResults(total, float64(userHostCount)/float64(max(report.HostCount-report.RelayHostCount, 1)))
+	report.setFaultResults(total.FaultEffects, firedCounts)
 	return report, nil
 }
 
@@ -254,6 +262,9 @@ func (r *Report) Err() error {
 	if count := len(r.MissingHosts); count > 0 {
 		problems = append(problems, fmt.Sprintf("results are missing for %d of %d hosts, starting with host %d", count, r.HostCount, r.MissingHosts[0]))
 	}
+	if r.Promises.Reach.Checked == 0 && r.Counters[check.CounterPairsNotJudged] > 0 {
+		problems = append(problems, "no pair of a mover and a contact was judged")
+	}
 	if len(r.Errors) > 0 {
 		problems = append(problems, r.Errors[0])
 	}
@@ -275,7 +286,7 @@ func (r *Report) describeUnfiredFaults(isOptional bool) string {
 	var names []string
 	for _, index := range r.UnfiredFaults {
 		if r.Faults[index].IsOptional == isOptional {
-			names = append(names, fmt.Sprintf("faults.%d (%s)", index, r.Faults[index].Kind))
+			names = append(names, fmt.Sprintf("%s (%s)", history.FormatFaultKey(index), r.Faults[index].Kind))
 		}
 	}
 	return strings.Join(names, ", ")

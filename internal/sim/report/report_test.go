@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/timeline"
@@ -122,10 +123,19 @@ func TestViolationOrHostErrorFailsTheReport(t *testing.T) {
 func TestInconsistentHostsAreRefused(t *testing.T) {
 	otherSeed := makeHost(1, 2)
 	otherSeed.Run.Seed++
-	for expected, second := range map[string]Host{"appears twice": makeHost(0, 2), "seed 2": otherSeed} {
+	otherResult := makeHost(0, 2)
+	otherResult.Check.ContactDeliveries++
+	for expected, second := range map[string]Host{"appears twice": otherResult, "seed 2": otherSeed} {
 		if _, err := mergeHosts(t, makeHost(0, 2), second); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected it to contain %q", err, expected)
 		}
+	}
+}
+
+func TestCopyOfAHostFileCountsOnce(t *testing.T) {
+	report, err := mergeHosts(t, makeHost(0, 2), makeHost(1, 2), makeHost(1, 2))
+	if err != nil || !report.Passed || report.ContactDeliveries != 2000 {
+		t.Fatalf("the report is %+v with error %v, expected a pass with 2000 deliveries", report, err)
 	}
 }
 
@@ -151,7 +161,7 @@ func TestHostThatOthersSawFailLeavesItsPairsUnjudged(t *testing.T) {
 	survivor := makeHost(0, 2)
 	survivor.LostHosts, survivor.Check.Counters[check.CounterPairsNotJudged] = []int{1}, 1000
 	report, err := mergeHosts(t, survivor)
-	if err != nil || !report.Passed || report.JudgedShare != 0.25 || !strings.Contains(report.describeVerdict(), "25.0%") {
+	if err != nil || !report.Passed || report.JudgedShare != 0.25 || !strings.Contains(report.describeVerdict(), "25.0%") || !strings.Contains(report.describeCoverage(), "1 of 2 hosts") {
 		t.Fatalf("the report is %+v with error %v, expected a pass on a quarter of the pairs", report, err)
 	}
 }
@@ -161,19 +171,43 @@ func TestPageStartsWithTheBrokenPromiseAndThePlots(t *testing.T) {
 	host.Check.Promises.Status = check.Result{Checked: 1, Violations: 1, Examples: []string{"<overstated>"}}
 	host.Timeline = &timeline.Timeline{
 		IntervalSeconds: 1, ChatCount: timeline.Series{1, 1, 0, 1}, ChatTotalMilliseconds: timeline.Series{10, 10, 0, 90_000}, ChatMaxMilliseconds: timeline.Series{10, 10, 0, 9},
-		Faults: []timeline.Fault{{Kind: "relay_gone_silent", Target: "relay7.test", StartSeconds: 2, EndSeconds: 2, IsPermanent: true}},
+		Faults: []timeline.Fault{{Key: "relay_gone_silent", Kind: "relay_gone_silent", Target: "relay7.test", StartSeconds: 2, EndSeconds: 2, IsPermanent: true}},
 	}
 	_, page := writeReport(t, host)
+	requireInOrder(t, page, "<b>status</b>", "&lt;overstated&gt;", "<b>reach</b>", "relay7, permanently", "(logarithmic)", `class="mark"`, `class="permanent"`, "<table>")
+	if count := strings.Count(page, "<polyline"); count != 4 {
+		t.Errorf("the page has %d lines, expected two series with a gap in each", count)
+	}
+}
+
+func TestPageExplainsExemptionsAndThenEachFault(t *testing.T) {
+	var hosts []Host
+	for index := range 2 {
+		host := makeHost(index, 2)
+		host.Run.Faults, host.FiredCounts = []ConfiguredFault{{Kind: "relay_kill"}, {Kind: "client_pause", IsOptional: true}}, []int64{int64(index), 0}
+		host.Check.Exemptions["update_late_holder_down"] = 3
+		host.Check.FaultEffects = map[string]check.FaultEffect{"faults.0": {
+			DelayedUpdates: 600, AffectedUsers: 4, ResentChat: 1, Recovery: time.Duration(10+index) * time.Second,
+			LongestDelay: time.Duration(90-index) * time.Second, Slowest: fmt.Sprint("<update ", index, ">"),
+		}}
+		hosts = append(hosts, host)
+	}
+	hosts[1].Timeline = &timeline.Timeline{Faults: []timeline.Fault{{Key: "faults.0", Kind: "relay_kill", Target: "relay2.test node 1", StartSeconds: 60, EndSeconds: 120}}}
+	_, page := writeReport(t, hosts...)
+	requireInOrder(t, page, "6 late updates", "The relays that had the mail were down", "<b>reach</b>",
+		"relay_kill (faults.0)", "Fired 1 time on relay2 node 1, between 1m0s and 2m0s.", "Delayed: 1,200 updates. The slowest took 1m30s: &lt;update 0&gt;.",
+		"Affected: 8 users.", "Repeated: 2 chat submissions.", "ended 11s after the fault did", "client_pause (faults.1)", "on no host")
+}
+
+func requireInOrder(t *testing.T, page string, texts ...string) {
+	t.Helper()
 	position := 0
-	for _, expected := range []string{"<b>status</b>", "&lt;overstated&gt;", "<b>reach</b>", "(logarithmic)", `class="mark"`, "relay7, permanently", "<table>"} {
+	for _, expected := range texts {
 		offset := strings.Index(page[position:], expected)
 		if offset < 0 {
 			t.Fatalf("%q is missing or too early in:\n%s", expected, page)
 		}
 		position += offset
-	}
-	if count := strings.Count(page, "<polyline"); count != 4 {
-		t.Errorf("the page has %d lines, expected two series with a gap in each", count)
 	}
 }
 

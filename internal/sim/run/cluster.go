@@ -1,24 +1,27 @@
 package run
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/peer"
+	"example.org/vostok/internal/sim/report"
 )
 
 const (
-	// hostSilenceTimeout is how long a host may start late, or be cut off,
-	// before the others continue without it.
-	hostSilenceTimeout                        = 3 * time.Minute
+	// DefaultSilenceTimeout is how long a host may be cut off before the others continue
+	// without it. A host may always start that late.
+	DefaultSilenceTimeout                     = 3 * time.Minute
 	settlePollInterval, maxSettlePollInterval = 250 * time.Millisecond, 5 * time.Second
 	// sortableTimeLayout makes the order of strings the order of times.
 	sortableTimeLayout = "2006-01-02T15:04:05.000000000Z"
@@ -44,7 +47,7 @@ func (r *runner) joinPeers() (*peer.Group, error) {
 		return nil, err
 	}
 	return peer.Join(peer.Options{
-		Hosts: r.options.Hosts, Index: r.options.HostIndex, SilenceTimeout: cmp.Or(r.options.SilenceTimeout, hostSilenceTimeout),
+		Hosts: r.options.Hosts, Index: r.options.HostIndex, SilenceTimeout: r.options.SilenceTimeout, StartTimeout: DefaultSilenceTimeout,
 		RunID: fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(encoded, "%#v", r.options.Hosts))),
 	})
 }
@@ -93,7 +96,7 @@ func (r *runner) computeMaximum(ctx context.Context, value string) (string, erro
 		domains := r.relays.ListRelaysLostWith(lost)
 		r.result.LostHosts = lost
 		r.lostRelays.Store(&domains)
-		r.relays.StopWaitingForRedundancy()
+		r.relays.SetLostHosts(lost)
 		err = r.settings.WriteLostRelays(domains)
 	}
 	return result, err
@@ -127,6 +130,40 @@ func (r *runner) runBesidePeers(ctx context.Context, work func() error) error {
 	}
 }
 
+// limitDeadline shortens a wait that starts at since to a third of the time until
+// Options.StopAuditAt, so that no wait uses up the time of the audit.
+func (r *runner) limitDeadline(since, deadline time.Time) time.Time {
+	if r.options.StopAuditAt.IsZero() {
+		return deadline
+	}
+	return clock.Earliest(deadline, since.Add(r.options.StopAuditAt.Sub(since)/3))
+}
+
+// gatherResults saves the results of all hosts and their report on the coordinator, so
+// that a host which is lost after its check leaves no gap.
+func (r *runner) gatherResults(ctx context.Context) error {
+	directory := r.options.ReportDirectory
+	own, err := os.ReadFile(filepath.Join(directory, report.FormatHostFileName(r.options.HostIndex)))
+	if err != nil {
+		return err
+	}
+	// Hosts may share directory, in which case a lost one may have left the file of an earlier run.
+	copies := filepath.Join(directory, report.CopiesDirectoryName)
+	isCoordinator, err := r.peers.Gather(ctx, own, func(content []byte) error { return report.CopyHost(copies, content) })
+	if err != nil || !isCoordinator {
+		return err
+	}
+	r.result.LostHosts = r.peers.ListLost()
+	if err := errors.Join(report.WriteHost(directory, r.result), report.WriteHost(copies, r.result)); err != nil {
+		return err
+	}
+	merged, err := report.Merge(copies)
+	if err != nil {
+		return err
+	}
+	return merged.Write(directory)
+}
+
 // getPollInterval keeps the first host below 400 requests per second.
 func (r *runner) getPollInterval() time.Duration {
 	return max(settlePollInterval, time.Duration(len(r.options.Hosts))*5*time.Millisecond)
@@ -156,6 +193,7 @@ func (r *runner) findBusyRelay(ctx context.Context, previous *server.Status) (*s
 // to a relay that was already asked.
 func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool, error) {
 	var busy *server.Status
+	deadline = r.limitDeadline(time.Now(), deadline)
 	for isConfirming, needsPoll, started := false, true, time.Now(); ; {
 		state := stateSettled
 		if needsPoll {
@@ -169,7 +207,7 @@ func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool
 		}
 		if busy != nil && time.Now().After(deadline) {
 			state = stateTimedOut
-			r.result.Errors = append(r.result.Errors, fmt.Sprintf("settle_timeout has passed, and a relay still reports %+v", *busy))
+			r.result.Errors = append(r.result.Errors, fmt.Sprintf("the time for settling has passed, and a relay still reports %+v", *busy))
 		} else if busy != nil {
 			state = max(state, stateBusy)
 		}

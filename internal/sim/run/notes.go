@@ -28,8 +28,9 @@ func listNotes(settings *scenario.Scenario) []string {
 		notes = append(notes, "Time was scaled, so the latencies and rates are not performance figures.")
 	}
 	if share := settings.Audit.ApplyShare; share < 1 {
-		notes = append(notes, fmt.Sprintf("Every offline user's mailboxes were read over IMAP after the window. "+
-			"%.4g%% of these users, and all who were sent chat, then applied their updates with a real client.", 100*share))
+		notes = append(notes, fmt.Sprintf("Every offline user's current mailboxes were read over IMAP after the window. "+
+			"%.4g%% of these users, and all who were sent chat, then applied their updates with a real client. "+
+			"The former mailbox of any other user was skipped if the current ones had an update from every contact who moved.", 100*share))
 	}
 	if limit := settings.Audit.ApplyTime; limit.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("Further offline users ran a real client on one device, as many as fitted into an audit of %v. "+

@@ -2,8 +2,11 @@ package run
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/check"
@@ -11,10 +14,18 @@ import (
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/peer"
 	"example.org/vostok/internal/sim/population"
+	"example.org/vostok/internal/sim/timeline"
 )
 
 // realTimeout is the real time that a request to a silent relay, or an election, takes.
 const realTimeout = 5 * time.Second
+
+// getDelayThresholds are well above the latencies without a fault. On a fast clock, they
+// grow with the real time that requests take.
+func (r *runner) getDelayThresholds() check.DelayThresholds {
+	second := time.Duration(r.settings.Scenario.TimeScale * float64(time.Second))
+	return check.DelayThresholds{Update: max(r.getHold()/12, 5*second), Chat: second, Change: 5 * second}
+}
 
 // checkHistory judges this host's users, with the events that the other hosts export.
 func (r *runner) checkHistory(ctx context.Context) error {
@@ -27,6 +38,7 @@ func (r *runner) checkHistory(ctx context.Context) error {
 	checker := check.New(plan{r.users, r.settings}, check.Options{
 		Hold: r.getHold(), BurstWindow: r.getHold() * 10 / 12, PeakStart: periods.PeakStart, PeakEnd: periods.PeakEnd, Regions: regions,
 		HasFinalPhase: r.settings.Scenario.Audit.FinalPhase.Duration > 0,
+		Delays:        r.result.Run.Delays,
 		TimeoutSkew:   time.Duration((r.settings.Scenario.TimeScale - 1) * float64(realTimeout)),
 	})
 	findHost := func(user uint32) int { return userHosts[r.settings.Partition.FindIndex(int(user))] }
@@ -38,20 +50,46 @@ func (r *runner) checkHistory(ctx context.Context) error {
 	if err := history.ReadDirectory(r.settings.GetHistoryDirectory(), add); err != nil {
 		return err
 	}
-	getEvents := exporter.Finish()
-	getNeededEvents := func(index int) [][]byte {
-		if !slices.Contains(userHosts, index) {
-			return nil
-		}
-		return getEvents(index)
+	var receive func(events []byte) error
+	if !r.result.HasOnlyRelays {
+		receive = func(events []byte) error { return history.Decode(events, checker.Import) }
 	}
-	if err := r.peers.Exchange(ctx, getNeededEvents, func(events []byte) error { return history.Decode(events, checker.Import) }); err != nil {
+	// A relay that is lost from now on has been audited.
+	lostBeforeCheck := r.peers.ListLost()
+	missing, err := r.peers.Exchange(ctx, exporter.Finish(), receive)
+	if err != nil {
 		return err
 	}
-	lost := r.peers.ListLost()
-	checker.SetLostHosts(func(user uint32) bool { return slices.Contains(lost, findHost(user)) }, r.relays.ListRelaysLostWith(lost))
-	r.result.LostHosts, r.result.Check = lost, checker.Finish()
+	lostRelays := r.relays.ListRelaysLostWith(lostBeforeCheck)
+	for _, index := range lostBeforeCheck {
+		r.addHostLoss(checker, index, lostRelays)
+	}
+	checker.SetLostHosts(func(user uint32) bool { return slices.Contains(missing, findHost(user)) }, lostRelays)
+	r.result.LostHosts, r.result.Check = r.peers.ListLost(), checker.Finish()
 	return nil
+}
+
+// addHostLoss shows the loss of a host as a fault in the timeline and in the faults' effects.
+func (r *runner) addHostLoss(checker *check.Checker, index int, lostRelays []string) {
+	at := max(r.clock.Now().Sub(r.start)-time.Duration(float64(time.Since(r.peers.GetLastAnswer(index)))*r.clock.Scale()), 0)
+	var names []string
+	for _, node := range r.relays.ListRemoteNodes(index) {
+		// The other nodes of a replicated relay go on, so its outage ends once the loss is known.
+		event := history.Event{Kind: history.FaultFired, Text: check.HostLossKind, Mailbox: history.Digest(node.Domain()), Reference: at, At: at + r.options.SilenceTimeout}
+		if slices.Contains(lostRelays, node.Domain()) {
+			event.Flags = history.NeverUndone
+		}
+		checker.Import(event)
+		names = append(names, node.Name())
+	}
+	target := fmt.Sprint("host ", index)
+	if names != nil {
+		target += " (" + strings.Join(names, ", ") + ")"
+	}
+	seconds := math.Round(r.result.Timeline.RemoveJumps(at).Seconds())
+	r.result.Timeline.AddFaults(timeline.Fault{
+		Key: check.HostLossKind, Kind: check.HostLossKind, Target: target, StartSeconds: seconds, EndSeconds: seconds, IsPermanent: true,
+	})
 }
 
 // plan tells the checker what the scenario expects of one host's users.

@@ -59,8 +59,11 @@ type Options struct {
 	Hosts     []peer.Address
 	HostIndex int
 	// SilenceTimeout is how long another host may be silent before it counts as lost.
-	// The default is 3 minutes.
+	// The default is DefaultSilenceTimeout.
 	SilenceTimeout time.Duration
+	// StopAuditAt, if set, is the real time after which the audit starts no further user.
+	// It also limits the waits before the audit.
+	StopAuditAt time.Time
 	// IsResumed continues the run in WorkDirectory after a power loss. It is for a host
 	// without users, before SilenceTimeout has passed and while the scenario's chat lasts.
 	IsResumed bool
@@ -124,15 +127,16 @@ func Run(ctx context.Context, settings *scenario.Scenario, options Options) (res
 // RemoveEarlierResults deletes what this host is going to replace in ReportDirectory, so that no
 // earlier verdict outlasts a run that fails.
 func (o Options) RemoveEarlierResults() error {
+	pattern := report.HostFilePattern
 	if len(o.Hosts) > 1 {
-		return report.Remove(o.ReportDirectory, report.FormatHostFileName(o.HostIndex))
+		pattern = report.FormatHostFileName(o.HostIndex)
 	}
-	return report.Remove(o.ReportDirectory, report.HostFilePattern)
+	return errors.Join(report.Remove(o.ReportDirectory, pattern), report.Remove(filepath.Join(o.ReportDirectory, report.CopiesDirectoryName), report.HostFilePattern))
 }
 
 // ExecuteShare executes this host's share of the scenario, and writes its result to
-// Options.ReportDirectory for report.Merge. If the host saw a violation, the
-// result's Errors say where the logs are.
+// Options.ReportDirectory for report.Merge. The coordinator of several hosts also writes their
+// results and the report. If the host saw a violation, the result's Errors say where the logs are.
 func ExecuteShare(ctx context.Context, settings *scenario.Scenario, options Options) (result report.Host, err error) {
 	if hostCount := max(len(options.Hosts), 1); options.HostIndex < 0 || options.HostIndex >= hostCount {
 		return result, fmt.Errorf("host index is %d, expected 0 to %d", options.HostIndex, hostCount-1)
@@ -150,7 +154,10 @@ func ExecuteShare(ctx context.Context, settings *scenario.Scenario, options Opti
 		return result, err
 	}
 	r := newRunner(settings, directory, options)
-	err = r.execute(ctx)
+	if r.peers, err = r.joinPeers(); err == nil {
+		defer func() { err = errors.Join(err, r.peers.Close(ctx)) }()
+		err = r.execute(ctx)
+	}
 	switch hasFailed := err != nil || r.hasFailed(); {
 	case options.WorkDirectory == "" && (ctx.Err() != nil || !hasFailed):
 		err = errors.Join(err, os.RemoveAll(directory))
@@ -159,10 +166,13 @@ func ExecuteShare(ctx context.Context, settings *scenario.Scenario, options Opti
 	case hasFailed:
 		r.result.Errors = append(r.result.Errors, "logs and history are in "+directory)
 	}
-	if err != nil {
-		return r.result, err
+	if err == nil {
+		err = report.WriteHost(options.ReportDirectory, r.result)
 	}
-	return r.result, report.WriteHost(options.ReportDirectory, r.result)
+	if err == nil && len(options.Hosts) > 1 {
+		err = r.gatherResults(ctx)
+	}
+	return r.result, err
 }
 
 func (r *runner) hasFailed() bool {
@@ -187,6 +197,7 @@ func createWorkDirectory(path string, isResumed bool) (string, error) {
 }
 
 func newRunner(settings *scenario.Scenario, directory string, options Options) *runner {
+	options.SilenceTimeout = cmp.Or(options.SilenceTimeout, DefaultSilenceTimeout)
 	userHosts := peer.ListUserHosts(options.Hosts)
 	partition := host.Partition{Index: slices.Index(userHosts, options.HostIndex), Count: len(userHosts)}
 	r := &runner{
@@ -198,7 +209,7 @@ func newRunner(settings *scenario.Scenario, directory string, options Options) *
 	r.result.Index, r.result.HasOnlyRelays = options.HostIndex, partition.Index < 0
 	r.result.Run = report.Run{
 		Scenario: settings.Name, Seed: settings.Seed, TimeScale: settings.TimeScale, Notes: listNotes(settings),
-		HostCount: max(len(options.Hosts), 1), RelayHostCount: max(len(options.Hosts), 1) - len(userHosts), Commit: report.ReadCommit(),
+		HostCount: max(len(options.Hosts), 1), RelayHostCount: max(len(options.Hosts), 1) - len(userHosts), Commit: report.ReadCommit(), Delays: r.getDelayThresholds(),
 	}
 	for _, entry := range settings.Faults {
 		r.result.Run.Faults = append(r.result.Run.Faults, report.ConfiguredFault{Kind: string(entry.Kind), IsOptional: entry.IsOptional})
@@ -208,14 +219,10 @@ func newRunner(settings *scenario.Scenario, directory string, options Options) *
 }
 
 // execute fills in r.result.
-func (r *runner) execute(ctx context.Context) (err error) {
+func (r *runner) execute(ctx context.Context) error {
 	r.progress.expected = host.ComputeExpectedCounts(r.users, r.settings.Partition)
 	defer r.progress.startReporting()()
 	r.progress.enterPhase(PhaseRelays)
-	if r.peers, err = r.joinPeers(); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, r.peers.Close(ctx)) }()
 	if err := r.simulate(ctx); err != nil {
 		return err
 	}
@@ -224,7 +231,8 @@ func (r *runner) execute(ctx context.Context) (err error) {
 	if err := r.checkHistory(ctx); err != nil {
 		return err
 	}
-	r.result.Check.Counters[report.CounterFailedChanges] = int64(r.progress.getActual().FailedChanges)
+	counters, actual := r.result.Check.Counters, r.progress.getActual()
+	counters[report.CounterFailedChanges], counters[report.CounterSkippedMailboxes] = int64(actual.FailedChanges), int64(actual.SkippedMailboxes)
 	return r.result.Timeline.AddHistory(r.settings.GetHistoryDirectory(), r.getPeriods())
 }
 
@@ -450,7 +458,11 @@ func (r *runner) audit(ctx context.Context, call func(*host.Process, context.Con
 		return nil
 	}
 	settings := r.settings
-	settings.NetworkFile, settings.LostRelays = r.relays.NetworkFile(), r.getLostRelays()
+	settings.NetworkFile, settings.AuditDeadline, settings.FirstRelease = r.relays.NetworkFile(), r.options.StopAuditAt, r.getPeriods().PeakStart
+	if r.result.Run.HostCount > 1 {
+		// The round in progress may be waiting for an earlier loss.
+		settings.LossDetectionTimeout = 3 * r.options.SilenceTimeout
+	}
 	settings.ProcessCount = max(1, countUsefulProcesses(r.progress.expected.AuditedUsers))
 	if settings.Scenario.Audit.FinalPhase.Duration > 0 {
 		settings.ProcessCount = max(settings.ProcessCount, 1+r.progress.expected.AuditedUsers*len(settings.Scenario.Accounts.DeviceWeights)/host.MaxRunningDevices)

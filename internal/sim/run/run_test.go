@@ -74,7 +74,7 @@ func TestSmokeScenario(t *testing.T) {
 		OnProgress: func(progress Progress) { last = progress },
 	})
 	requireCompleteReport(t, settings, result, err)
-	last.Expected.AuditedByClient = max(last.Actual.AuditedByClient, 1)
+	last.Expected.AuditedByClient, last.Expected.SkippedMailboxes = max(last.Actual.AuditedByClient, 1), max(last.Actual.SkippedMailboxes, 1)
 	if last.Phase != PhaseCheck || last.Actual != last.Expected {
 		t.Errorf("the last progress is %+v", last)
 	}
@@ -121,6 +121,11 @@ func TestHostsShareARunWithoutACoordinator(t *testing.T) {
 	workers.Wait()
 	result, err := report.Merge(directory)
 	requireCompleteReport(t, settings, result, err)
+	gathered, err := report.Merge(filepath.Join(directory, report.CopiesDirectoryName))
+	requireCompleteReport(t, settings, gathered, err)
+	if page, err := os.ReadFile(filepath.Join(directory, "report.html")); err != nil || !strings.Contains(string(page), "Passed: no violations") {
+		t.Errorf("the coordinator's report is %s with error %v, expected a pass", page, err)
+	}
 	if count := result.Counters[check.CounterAppliedDeliveries]; count != result.Promises.Reach.Checked {
 		t.Errorf("clients applied %d deliveries, expected all %d within audit.apply_time", count, result.Promises.Reach.Checked)
 	}
@@ -193,6 +198,12 @@ func TestLostHostLeavesAVerdictOnTheOtherPairs(t *testing.T) {
 	if !result.Passed || !slices.Equal(result.LostHosts, []int{lostIndex}) || result.JudgedShare <= 0 || result.JudgedShare > 0.67 {
 		t.Errorf("the verdict is %v with the lost hosts %v on %v of the pairs; promises: %+v", result.Err(), result.LostHosts, result.JudgedShare, result.Promises)
 	}
+	if losses := result.FaultResults; len(losses) == 0 || losses[0].Key != check.HostLossKind || !slices.Equal(losses[0].Targets, []string{"host 0 (relay1.test, relay4.test)"}) {
+		t.Errorf("the faults' results are %+v, expected the loss of host 0 with its relays first", losses)
+	}
+	if _, err := os.Stat(filepath.Join(directory, "report.json")); err != nil {
+		t.Errorf("the next host has not replaced the coordinator: %v", err)
+	}
 }
 
 func TestPartitionCutsDevicesOff(t *testing.T) {
@@ -208,6 +219,9 @@ func TestPartitionCutsDevicesOff(t *testing.T) {
 	// No user can sign up on the partitioned relay, so the last update follows the partition.
 	if reached := result.Timeline.ContactsReached; int64(len(reached))*result.Timeline.IntervalSeconds < 100 || result.FaultsFired["relay_partition"] < 2 || result.FaultyChatLatency.Count == 0 {
 		t.Errorf("contacts were reached in the seconds %v, with the faults %v and the latency %+v", reached, result.FaultsFired, result.FaultyChatLatency)
+	}
+	if effect := result.FaultResults[0]; effect.FiredCount != 1 || effect.AffectedUsers == 0 {
+		t.Errorf("the result of the first fault is %+v, expected that it fired once and delayed users", effect)
 	}
 	if result.Operations["commits"] == 0 || len(result.Phases) < 3 || result.Phases[len(result.Phases)-1].Name != report.PhaseAudit {
 		t.Errorf("the operations are %v and the phases %+v", result.Operations, result.Phases)

@@ -1,6 +1,7 @@
 package run
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -36,6 +37,25 @@ func (s *stallDetector) isStalled(status server.Status, now time.Time) bool {
 		s.counts[status.Domain] = stalledCount{status.ReleasedAnnouncements, now}
 	}
 	return now.Sub(s.counts[status.Domain].since) >= stallTimeout
+}
+
+// startStallSampling feeds the stall detector once a relay is lost, until stop is called.
+// Otherwise all hosts would wait for stallTimeout after the schedule.
+func (r *runner) startStallSampling(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var sampler sync.WaitGroup
+	sampler.Go(func() {
+		for r.clock.Sleep(ctx, stallTimeout/5) == nil {
+			if len(r.getLostRelays()) > 0 {
+				// The wait for the relays to settle reports a relay that has failed.
+				_ = r.relays.VisitStatus(ctx, func(status server.Status) { r.stalls.isStalled(status, r.clock.Now()) })
+			}
+		}
+	})
+	return func() {
+		cancel()
+		sampler.Wait()
+	}
 }
 
 func (r *runner) isSettled(status server.Status) bool {

@@ -47,11 +47,15 @@ func (r *runner) chooseStart(ctx context.Context) (err error) {
 // first wave until the online devices have caught up and the relays are idle.
 func (r *runner) runWindow(ctx context.Context) error {
 	settings := r.settings.Scenario
-	limit := r.start.Add(settings.GetEnd() + settings.SettleTimeout.Duration - settings.SumCalendarJumps())
-	deadline := time.Now().Add(r.clock.ToRealDuration(limit.Sub(r.clock.Now())))
+	end := time.Now().Add(r.clock.ToRealDuration(r.start.Add(settings.GetEnd() - settings.SumCalendarJumps()).Sub(r.clock.Now())))
+	if stop := r.options.StopAuditAt; !stop.IsZero() && !stop.After(end) {
+		return fmt.Errorf("the audit is to stop at %s, but the schedule lasts until %s", stop.UTC().Format(time.RFC3339), end.UTC().Format(time.RFC3339))
+	}
+	deadline := r.limitDeadline(end, end.Add(r.clock.ToRealDuration(settings.SettleTimeout.Duration)))
 
 	r.progress.enterPhase(PhaseSchedule)
 	defer r.startSampling(ctx)()
+	defer r.startStallSampling(ctx)()
 	stopReadings := sync.OnceValue(r.startPhaseReadings(ctx))
 	defer stopReadings()
 	var measured reading
@@ -71,7 +75,7 @@ func (r *runner) runWindow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	finishContext, cancel := context.WithTimeout(ctx, finishTimeout)
+	finishContext, cancel := context.WithDeadline(ctx, r.limitDeadline(time.Now(), time.Now().Add(finishTimeout)))
 	defer cancel()
 	err = r.runBesidePeers(ctx, func() error {
 		return r.recordFailure(ctx, "finish the online devices", r.callProcesses(finishContext, (*host.Process).Finish))

@@ -37,7 +37,7 @@ func (t *Timeline) AddHistory(directory string, periods Periods) error {
 			}
 		case history.FaultFired:
 			if event.Flags&(history.Effective|history.Permanent) != 0 {
-				t.addFaults(t.describeFault(event, periods))
+				t.AddFaults(t.describeFault(event, periods))
 			}
 		}
 	})
@@ -61,7 +61,8 @@ func (t *Timeline) addChat(scheduled, stored time.Duration, periods Periods) {
 
 func (t *Timeline) describeFault(event history.Event, periods Periods) Fault {
 	fault := Fault{
-		Kind: event.Text, StartSeconds: t.RemoveJumps(event.Reference).Seconds(), EndSeconds: t.RemoveJumps(event.At).Seconds(),
+		Key: event.GetFaultKey(), Kind: event.Text,
+		StartSeconds: t.RemoveJumps(event.Reference).Round(time.Millisecond).Seconds(), EndSeconds: t.RemoveJumps(event.At).Round(time.Millisecond).Seconds(),
 		Target: periods.Domains[event.Mailbox], IsPermanent: event.Flags&(history.Permanent|history.NeverUndone) != 0,
 	}
 	switch {

@@ -65,8 +65,11 @@ type Relay struct {
 	Millicores Series `json:"millicores"`
 }
 
-// Fault is one fired fault. EndSeconds equals StartSeconds if it was never undone.
+// Fault is one fired fault, or several that overlap and have the same Key and Target, as those
+// of the client processes of all hosts do. EndSeconds equals StartSeconds if it was never undone.
 type Fault struct {
+	// Key is that of history.Event.GetFaultKey.
+	Key          string  `json:"key"`
 	Kind         string  `json:"kind"`
 	StartSeconds float64 `json:"start_seconds"`
 	EndSeconds   float64 `json:"end_seconds"`
@@ -129,14 +132,24 @@ func (t *Timeline) AddRelays(relays ...Relay) {
 	t.Relays = t.Relays[:min(len(t.Relays), MaxRelayCount)]
 }
 
-func (t *Timeline) addFaults(faults ...Fault) {
-	t.Faults = append(t.Faults, faults...)
-	slices.SortFunc(t.Faults, func(a, b Fault) int {
-		return cmp.Or(cmp.Compare(a.StartSeconds, b.StartSeconds), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.EndSeconds, b.EndSeconds),
-			cmp.Compare(a.Target, b.Target))
+// AddFaults keeps the earliest of its faults and the given ones.
+func (t *Timeline) AddFaults(faults ...Fault) {
+	all := slices.Concat(t.Faults, faults)
+	slices.SortFunc(all, func(a, b Fault) int {
+		return cmp.Or(cmp.Compare(a.StartSeconds, b.StartSeconds), cmp.Compare(a.Key, b.Key), cmp.Compare(a.Target, b.Target))
 	})
-	t.Faults = slices.Compact(t.Faults)
-	t.Faults = t.Faults[:min(len(t.Faults), maxFaultCount)]
+	t.Faults = nil
+	latest := map[[2]string]int{}
+	for _, next := range all {
+		identity := [2]string{next.Key, next.Target}
+		if index, found := latest[identity]; found && (next.IsPermanent || next.StartSeconds <= t.Faults[index].EndSeconds) {
+			if !next.IsPermanent {
+				t.Faults[index].EndSeconds = max(t.Faults[index].EndSeconds, next.EndSeconds)
+			}
+		} else if len(t.Faults) < maxFaultCount {
+			latest[identity], t.Faults = len(t.Faults), append(t.Faults, next)
+		}
+	}
 }
 
 // Merge adds the timeline of other hosts of the same run. The zero Timeline is
@@ -158,7 +171,7 @@ func (t *Timeline) Merge(other *Timeline) {
 	t.QuietChat.Merge(other.QuietChat)
 	t.PeakChat.Merge(other.PeakChat)
 	t.AddRelays(other.Relays...)
-	t.addFaults(other.Faults...)
+	t.AddFaults(other.Faults...)
 }
 
 // GetPeakRelayCores returns the highest CPU use of any relay process in any interval.

@@ -47,7 +47,7 @@ func TestHistoryBecomesSeries(t *testing.T) {
 		course.ContactsReached, course.ChatCount, course.ChatTotalMilliseconds, course.ChatMaxMilliseconds,
 		course.QuietChat.Count(), course.PeakChat.Count(), course.Faults,
 	}
-	expected := []any{Series{0, 1, 1}, Series{1, 0, 2}, Series{250, 0, 4000}, Series{250, 0, 3000}, int64(1), int64(2), []Fault{{Kind: "relay_kill", StartSeconds: 1, EndSeconds: 4}}}
+	expected := []any{Series{0, 1, 1}, Series{1, 0, 2}, Series{250, 0, 4000}, Series{250, 0, 3000}, int64(1), int64(2), []Fault{{Key: "relay_kill", Kind: "relay_kill", StartSeconds: 1, EndSeconds: 4}}}
 	if !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("timeline has %v, expected %v", actual, expected)
 	}
@@ -72,6 +72,19 @@ func TestMergedHostsEqualOneHost(t *testing.T) {
 			generator.Fatalf("merged %+v, expected %+v", merged, *expected)
 		}
 	})
+}
+
+func TestClientFaultsOfManyHostsLeaveRoomForLaterFaults(t *testing.T) {
+	var merged Timeline
+	later := Fault{Key: "faults.1", Kind: "relay_kill", Target: "relay1.test", StartSeconds: 900, EndSeconds: 920}
+	merged.Merge(&Timeline{Faults: []Fault{later}})
+	for host := range 2 * maxFaultCount {
+		lag := float64(host) / 128
+		merged.Merge(&Timeline{Faults: []Fault{{Key: "faults.0", Kind: "client_kill", Target: "client process 1", StartSeconds: 240 + lag, EndSeconds: 250 + lag}}})
+	}
+	if len(merged.Faults) != 2 || merged.Faults[0].StartSeconds != 240 || merged.Faults[0].EndSeconds < 253 || merged.Faults[1] != later {
+		t.Fatalf("the faults are %+v, expected the union of the client kills, and %+v", merged.Faults, later)
+	}
 }
 
 func TestBusiestRelaysAreKept(t *testing.T) {
