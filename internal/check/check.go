@@ -172,6 +172,9 @@ func (c *Checker) addEvent(event history.Event) {
 	case history.FaultFired:
 		c.addFault(event)
 		c.indexFault(event)
+	case history.DestinationFailed:
+		owner := c.getUser(event.User)
+		owner.failedDestinations = append(owner.failedDestinations, event.Mailbox)
 	case history.AuditSkipped:
 		c.getUser(event.User).isSkipped = true
 	case history.DeviceOnline, history.DeviceOffline, history.DeviceLost, history.DeviceRestored:

@@ -207,7 +207,7 @@ func (d *delivery) attributeChatDelay(period interval) {
 func (c *Checker) attributeChangeDelays(mover *user) {
 	for _, list := range mover.lists[1:] {
 		if period := (interval{min(list.call.start, list.at), list.call.end}); period.end != forever && c.isDelayed(period, c.options.Delays.Change) {
-			faults := c.listFaults(period, slices.Concat(mover.relays, mover.recordRelays), []*device{list.origin})
+			faults := c.listFaults(period, slices.Concat(mover.relays, mover.recordRelays, mover.failedDestinations), []*device{list.origin})
 			c.addDelay(FaultEffect{DelayedChanges: 1, Slowest: "a change of " + c.options.NameUser(mover.index)}, mover, period, faults)
 		}
 	}

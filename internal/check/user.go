@@ -24,6 +24,8 @@ type user struct {
 	uploads  map[uint64][]listedRecipient
 	// contactEvents are the user's ContactBlocked, ContactUnblocked and ContactImported events.
 	contactEvents []history.Event
+	// failedDestinations are the relays on which an attempt to add an address has failed.
+	failedDestinations []relay
 	// proposals are the lists of the ChangeProposed events.
 	proposals []*ownList
 	// firstCopies has the updates that the original contacts got, by version.

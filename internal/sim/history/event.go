@@ -112,6 +112,8 @@ const (
 	ChangeProposed
 	// AuditSkipped: the audit had no time left for the user.
 	AuditSkipped
+	// DestinationFailed: an attempt to add an address has failed. Mailbox (digest of the relay's domain).
+	DestinationFailed
 
 	kindLimit
 )

@@ -15,13 +15,13 @@ var kindNames = [kindLimit]string{
 	AccountAudited: "account-audited", ContactAudited: "contact-audited", ChatAudited: "chat-audited",
 	FaultFired: "fault", ActionFinished: "action-finished", MailboxTampered: "mailbox-tampered",
 	ChangeOmitted: "change-omitted", ChangeProposed: "change-proposed", ContactBlocked: "contact-blocked", ContactUnblocked: "contact-unblocked",
-	ContactImported: "contact-imported",
+	ContactImported: "contact-imported", AuditSkipped: "audit-skipped", DestinationFailed: "destination-failed",
 }
 
 // flagNames follows the order of the bits.
 var flagNames = strings.Fields(`audited decrypted unreadable reveals-recipient injected via-old-address
 	immediate no-forward retires-locator effective outage loses-data permanent skips-time on-client on-device restarts outbound-only steps-clock
-	in-final-phase never-undone`)
+	in-final-phase never-undone on-region`)
 
 // String describes the event on one line, without the fields that are zero.
 func (e Event) String() string {

@@ -70,6 +70,7 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 		hasFailedToSave = hasFailedToSave || isSaveFailure(err)
 		if now := d.host.GetElapsed(); err != nil && change.Action != scenario.ActionRemove {
 			d.host.addCounts(Counts{FailedChanges: 1})
+			d.recorder.Record(history.Event{Kind: history.DestinationFailed, Mailbox: history.Digest(population.FormatRelayDomain(change.Relay))})
 			if now-chosenAt > destinationTimeout || d.host.isRelayLost(population.FormatRelayDomain(change.Relay)) {
 				change.Relay, chosenAt = d.chooseOtherRelay(change.Relay), now
 			}

@@ -81,11 +81,14 @@ type ConfiguredFault struct {
 	IsOptional bool   `json:"optional,omitempty"`
 }
 
+// linkedCommit is for the linker's -X flag, because Go records no commit in a linked Git worktree.
+var linkedCommit string
+
 // ReadCommit returns the value of Run.Commit for the running program.
 func ReadCommit() string {
 	build, found := debug.ReadBuildInfo()
-	if !found {
-		return "unknown"
+	if !found || linkedCommit != "" {
+		return cmp.Or(linkedCommit, "unknown")
 	}
 	settings := map[string]string{}
 	for _, setting := range build.Settings {

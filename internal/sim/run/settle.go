@@ -39,17 +39,15 @@ func (s *stallDetector) isStalled(status server.Status, now time.Time) bool {
 	return now.Sub(s.counts[status.Domain].since) >= stallTimeout
 }
 
-// startStallSampling feeds the stall detector once a relay is lost, until stop is called.
-// Otherwise all hosts would wait for stallTimeout after the schedule.
+// startStallSampling feeds the stall detector on one of several hosts, until stop is called.
+// Otherwise the loss of any relay would make all hosts wait for stallTimeout after the schedule.
 func (r *runner) startStallSampling(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
-		for r.clock.Sleep(ctx, stallTimeout/5) == nil {
-			if len(r.getLostRelays()) > 0 {
-				// The wait for the relays to settle reports a relay that has failed.
-				_ = r.relays.VisitStatus(ctx, func(status server.Status) { r.stalls.isStalled(status, r.clock.Now()) })
-			}
+		for len(r.options.Hosts) > 1 && r.clock.Sleep(ctx, stallTimeout/5) == nil {
+			// The wait for the relays to settle reports a relay that has failed.
+			_ = r.relays.VisitStatus(ctx, func(status server.Status) { r.stalls.isStalled(status, r.clock.Now()) })
 		}
 	})
 	return func() {
