@@ -42,6 +42,10 @@ time before a change costs one request per change, and gives the difference betw
 Without a limit for future timestamps, a member could send the greatest number and never be removed. Above 2^40, one message therefore raises a timestamp by at most 1,024.
 That alone was not enough: 100 messages to one device put it 100 steps ahead, and it then undid everybody else's removals and renamings. An announced change now wins over such a timestamp.
 
+That dropped a documented promise: a timestamp over 10 minutes ahead changes nothing unless its change is announced. It is back, judged by the relay's arrival time. A member who has
+missed the announcement would then keep a removed member until that time has come, so the timestamp counts once a second member has sent it. The four rows
+with wrong clocks became 2 / 0 / 10, 45 / 0 / 10, 22 / 2 / 79 and 96 / 3 / 78.
+
 Two further rules for Delta Chat were tried and dropped. Letting its announced addition win through `References` changed the last row to 100 / 4 / 70.
 Also accepting a timestamp up to 61 seconds after the message's date gave 101 / 4 / 71.
 

@@ -21,7 +21,9 @@ message of the author outranks a later one, and a row moves behind its author's 
 
 Adding 1 to the greatest stamp was too little. After one message from a clock that was a year fast, a member who had blocked its author or deleted it wrote before it, which
 8252bf8 got right, and concurrent messages were ordered by count for a year. A device now stores how far a chat's stamps are ahead of its clock, and adds that lead.
-A message whose writer had not yet fetched the first fast one still sorts before that. A receiver could correct this only from its own arrival times, and devices would then disagree.
+A message whose writer had not yet fetched the first fast one still sorted before that. A receiver could correct this only from its own arrival times, and devices would then disagree.
+So the writer corrects it: `SELECT` tells the relay's time, and a device that is ahead of all its relays stamps by that, and lowers the stamps of what it has not submitted yet.
+Asking `GET /info` instead would have added a round trip to each `vostok send`. The lead remains for senders on stock relays, which tell no time.
 
 ## Comparison of linked devices
 

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"time"
@@ -49,9 +50,16 @@ func recordStampLead(tx *store.Tx, row store.Message) error {
 	return profile.SaveJSONState(tx, stampLeadStatePrefix+row.GetChat(), lead+1)
 }
 
+// computeStamp returns the stamp of a message that is written at now, and follows the rows of chat with a stamp below limit.
+func computeStamp(tx *store.Tx, chat string, now time.Time, limit int64) (int64, error) {
+	lastStamp, stampErr := tx.GetLastStamp(chat, limit)
+	lead, err := profile.LoadJSONState[int64](tx, stampLeadStatePrefix+chat)
+	return max(now.UnixMilli()+lead, lastStamp+1), cmp.Or(stampErr, err)
+}
+
 // setPosition stamps a new outgoing row, names the message that it follows, and raises its SentAt to the
 // present and above that of the user's previous one in the chat.
-func setPosition(tx *store.Tx, row *store.Message) error {
+func setPosition(tx *store.Tx, row *store.Message, stampTime time.Time) error {
 	now := row.StoredAt.Truncate(time.Millisecond)
 	probe := *row
 	probe.SentAt = now.Add(orderWindow)
@@ -59,15 +67,9 @@ func setPosition(tx *store.Tx, row *store.Message) error {
 	if err != nil {
 		return err
 	}
-	lastStamp, err := tx.GetLastStamp(row.GetChat())
-	if err != nil {
+	if stamp, err := computeStamp(tx, row.GetChat(), stampTime, 1<<stampBits); err != nil {
 		return err
-	}
-	lead, err := profile.LoadJSONState[int64](tx, stampLeadStatePrefix+row.GetChat())
-	if err != nil {
-		return err
-	}
-	if stamp := max(now.UnixMilli()+lead, lastStamp+1); stamp < 1<<stampBits {
+	} else if stamp < 1<<stampBits {
 		row.Details.Stamp = stamp
 	}
 	bounds := []time.Time{row.SentAt, now}

@@ -222,7 +222,7 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 	now := c.Clock.Now()
 	row.Outgoing, row.State, row.StoredAt = true, store.MessageQueued, now
 	row.MessageID = cmp.Or(row.MessageID, pgpmime.NewMessageID())
-	if err := setPosition(tx, row); err != nil {
+	if err := setPosition(tx, row, c.getStampTime()); err != nil {
 		return err
 	}
 	timer, err := tx.GetTimer(row.GetChat())

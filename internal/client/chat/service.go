@@ -20,6 +20,7 @@ type Service struct {
 
 	certificates certificateCache
 	cursor       messageCursor
+	stampClock   stampClock
 }
 
 // Hooks are the calls into packages that import this one.

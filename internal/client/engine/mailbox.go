@@ -54,6 +54,7 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	if err != nil {
 		return nil, err
 	}
+	mark := c.Clock.Mark()
 	session, err := fetch.Dial(ctx, c.Network, mailbox.Address, mailbox.Password)
 	if err != nil {
 		return nil, err
@@ -61,7 +62,8 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	c.Tunnels.Add(session)
 	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
 	if err = c.detectRestore(ctx, reader, progress); err == nil {
-		err = errors.Join(c.detectProfileCopy(ctx, reader), fetchedids.RecordLineage(ctx, c.Profile, mailbox.Address, session.GetLineage()))
+		err = errors.Join(c.detectProfileCopy(ctx, reader), fetchedids.RecordLineage(ctx, c.Profile, mailbox.Address, session.GetLineage()),
+			c.Chat.ApplyRelayTime(ctx, mailbox.Address.Domain(), session.GetRelayTime(), mark))
 	}
 	if err == nil && session.IsRemoved() {
 		err = c.Drains.NoteRemoval(ctx, mailbox.Address)

@@ -1,12 +1,12 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/knownissue"
 )
 
 func (d *testDevice) expectGroupHistory(groupID string, expected ...string) {
@@ -29,7 +29,7 @@ func TestMessageFollowsAnErasedOneFromAFastClock(t *testing.T) {
 			if isBlocked {
 				requireNoError(t, carol.Block(alice.Fingerprint()))
 			}
-			alice.openWithClockOffset(365 * 24 * time.Hour).sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			alice.openWithClockOffset(365 * 24 * time.Hour).submitWithoutLogin(chat.Draft{Group: group.ID, Text: "2"})
 			if syncInTurn(bob, carol); !isBlocked {
 				messages, err := carol.ListMessages(chat.MessageQuery{Group: group.ID})
 				requireNoError(t, err)
@@ -46,7 +46,7 @@ func TestMessageFollowsAnErasedOneFromAFastClock(t *testing.T) {
 // Carol writes a day after Bob's messages, without having read them.
 func TestTimeOrdersConcurrentMessagesAfterAFastClock(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
-	alice.openWithClockOffset(365 * 24 * time.Hour).sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	alice.openWithClockOffset(365 * 24 * time.Hour).submitWithoutLogin(chat.Draft{Group: group.ID, Text: "2"})
 	syncInTurn(bob, carol)
 	bob.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
 	bob.sendDraft(chat.Draft{Group: group.ID, Text: "4"})
@@ -60,17 +60,30 @@ func TestTimeOrdersConcurrentMessagesAfterAFastClock(t *testing.T) {
 	}
 }
 
-func TestKnownIssueUnreadMessageFromAFastClockFollowsALaterOne(t *testing.T) {
+// Carol writes an hour after Alice, without having read her messages.
+func TestUnreadMessagesFromAFastClockPrecedeALaterOne(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
-	alice.openWithClockOffset(3 * time.Hour).sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	alice = alice.openWithClockOffset(3 * time.Hour)
+	for _, text := range []string{"2", "3"} { // They precede the login, and "4" follows it.
+		_, err := alice.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: text})
+		requireNoError(t, err)
+	}
+	syncInTurn(alice)
+	alice.sendDraft(chat.Draft{Group: group.ID, Text: "4"})
 	alice.relays.WaitUntilSettled()
 	alice.relays.Clock().Jump(time.Hour)
-	_, err := carol.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: "3"})
+	_, err := carol.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: "5"})
 	requireNoError(t, err)
-	syncInTurn(carol, bob)
-	messages, err := bob.ListMessages(chat.MessageQuery{Group: group.ID, SenderOrder: true})
-	if err != nil || len(messages) != 3 {
-		t.Fatalf("the history has %d messages, expected 3; error %v", len(messages), err)
+	syncInTurn(carol, bob, alice)
+	for _, reader := range []*testDevice{alice, bob, carol} {
+		reader.expectGroupHistory(group.ID, "1", "2", "3", "4", "5")
 	}
-	knownissue.ExpectFailure(t, messages[2].Text == "3", "the last message is %q, expected \"3\"", messages[2].Text)
+}
+
+// submitWithoutLogin sends a message that keeps the stamp of the device's clock, as through a stock relay.
+func (d *testDevice) submitWithoutLogin(draft chat.Draft) {
+	d.t.Helper()
+	_, err := d.QueueDraft(d.t.Context(), draft)
+	requireNoError(d.t, errors.Join(err, d.Outgoing.SubmitOutgoing(d.t.Context())))
+	d.relays.WaitUntilSettled()
 }

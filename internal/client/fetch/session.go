@@ -68,6 +68,7 @@ type Session struct {
 	deviceCursors string
 	lineage       api.Lineage
 	epoch         string
+	relayTime     time.Time
 	isRemoved     bool
 	listing       listing
 	// hasQuarantinedMail is set by XQUARANTINED.
@@ -165,6 +166,10 @@ func (s *Session) applyCode(name, arguments string) {
 		s.hasQuarantinedMail = true
 	case "XREMOVED":
 		s.isRemoved = true
+	case "XTIME":
+		if milliseconds, err := strconv.ParseUint(arguments, 10, 48); err == nil {
+			s.relayTime = time.UnixMilli(int64(milliseconds))
+		}
 	case "XEPOCH":
 		s.epoch = arguments
 	}
@@ -203,6 +208,9 @@ func (s *Session) IsRemoved() bool { return readLocked(s, &s.isRemoved) }
 
 // Epoch changes when a Vostok relay may have lost state. Other relays have none.
 func (s *Session) Epoch() string { return readLocked(s, &s.epoch) }
+
+// GetRelayTime returns the relay's clock at the login, or zero if the relay has not told it.
+func (s *Session) GetRelayTime() time.Time { return readLocked(s, &s.relayTime) }
 
 // LacksDevice reports whether the server has listed linked devices, and deviceID is not among them.
 func (s *Session) LacksDevice(deviceID string) bool {

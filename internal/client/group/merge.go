@@ -27,23 +27,37 @@ type Origin struct {
 	// IgnoredTimestamp is the greatest timestamp that the device has seen and not adopted. Other
 	// devices may have adopted it, so the next change must exceed it.
 	IgnoredTimestamp int64 `json:"ignored_timestamp,omitempty"`
+	// FutureSender is the first member who has sent a timestamp from the future without announcing its change.
+	FutureSender cert.Fingerprint `json:"future_sender,omitempty"`
 }
 
 // addSource records that the value has arrived from source. isNew is false if it was stored already.
 func (o *Origin) addSource(source Origin, isNew bool) {
 	if isNew {
-		o.Sender, o.IsConfirmed, o.StoredAt = source.Sender, source.IsConfirmed, source.StoredAt
+		o.Sender, o.IsConfirmed, o.StoredAt, o.FutureSender = source.Sender, source.IsConfirmed, source.StoredAt, ""
 	} else if o.Sender != source.Sender {
 		o.IsConfirmed = true
 	}
+}
+
+// ignoreFuture reports whether timestamp, which source has not announced, is too far ahead of its arrival and of
+// storedAt to count. It counts from a second member, who must have got the announcement that this device has missed.
+func (o *Origin) ignoreFuture(timestamp, storedAt int64, source Origin) bool {
+	if timestamp <= max(source.StoredAt, storedAt)+maxClockSkew || source.Sender == "" || timestamp == o.IgnoredTimestamp && cmp.Or(o.FutureSender, source.Sender) != source.Sender {
+		return false
+	}
+	if timestamp >= o.IgnoredTimestamp {
+		o.IgnoredTimestamp, o.FutureSender = timestamp, source.Sender
+	}
+	return true
 }
 
 func (m Member) getLatestTimestamp() int64 { return max(m.ChangedAt, m.Origin.IgnoredTimestamp) }
 
 // Merge adds the view of a message to g, which belongs to the user self. Only a member can change a
 // group, unless the user is not in it: then the message is an invitation. isNew is false for a message
-// that the device has seen before. arrivedAt is by the relay's clock, and has no effect on the result
-// if the sender uses Vostok.
+// that the device has seen before. arrivedAt is by the relay's clock, and has no effect on an announced change
+// by a user of Vostok.
 func (g *Group) Merge(view *View, self cert.Fingerprint, arrivedAt time.Time, isNew bool) {
 	wasMember := g.HasMember(self)
 	if wasMember && !g.HasMember(view.Sender) {
@@ -99,6 +113,9 @@ func (g *Group) mergeName(view *View, origin Origin, isNew bool) {
 		return
 	}
 	namedAt := limitTimestamp(view.NamedAt, g.NamedAt, isNew)
+	if !view.IsRename && g.Name != "" && g.NameOrigin.ignoreFuture(namedAt, g.NamedAt, origin) {
+		return
+	}
 	if isNew && view.IsRename && (g.NamedAt > maxFreeTimestamp && g.Name != view.Name || !view.IsCausal && view.replacesName(g, origin.StoredAt)) {
 		namedAt = max(namedAt, g.NamedAt+1)
 	}
@@ -116,6 +133,8 @@ func (g *Group) resolveTimestamp(view *View, member Member, origin Origin, isNew
 	case member.Fingerprint == view.Sender && !member.Removed && g.HasMember(view.Sender):
 		// A member cannot renew their own membership to outlast a removal.
 		member.Origin.IgnoredTimestamp, member.ChangedAt = member.ChangedAt, -1
+	case member.Fingerprint != view.Subject && g.FindMember(member.Fingerprint) != nil && stored.Origin.ignoreFuture(member.ChangedAt, stored.ChangedAt, origin):
+		member.ChangedAt = -1
 	case !isNew || member.Fingerprint != view.Subject || stored.Removed == member.Removed:
 	case stored.ChangedAt > maxFreeTimestamp || !view.IsCausal && view.replacesEntry(*stored, member, origin.StoredAt):
 		member.ChangedAt = max(member.ChangedAt, stored.getLatestTimestamp()+1)

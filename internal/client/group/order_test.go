@@ -163,3 +163,20 @@ func TestRepeatedTimestampStepsPreventNoChange(t *testing.T) {
 		}
 	}
 }
+
+func TestUnannouncedTimestampFromTheFutureCountsOnlyFromASecondMember(t *testing.T) {
+	now := start.Add(time.Minute)
+	for _, isCausal := range []bool{true, false} {
+		sender, receiver := newTestGroup(0, 1, 2, 3), newTestGroup(0, 1, 2, 3)
+		sender.SetMember(formatFingerprint(3), true, now.Add(11*time.Minute))
+		sender.Rename("other", now.Add(11*time.Minute))
+		for index, senderIndex := range []int{0, 0, 2} {
+			view := transmit(sender, senderIndex)
+			view.IsCausal = isCausal
+			receiver.Merge(view, formatFingerprint(1), now, true)
+			if isExpected := index == 2; receiver.HasMember(formatFingerprint(3)) == isExpected || (receiver.Name == "other") != isExpected {
+				t.Errorf("isCausal = %t: after message %d the group is %+v, expected the changes: %t", isCausal, index, receiver, isExpected)
+			}
+		}
+	}
+}

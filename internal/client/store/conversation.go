@@ -47,10 +47,15 @@ func (tx *Tx) ListNeighbours(message Message, window time.Duration) (earlier, la
 	return earlier, later, err
 }
 
-// GetLastStamp returns the greatest MessageDetails.Stamp of chat, or 0.
-func (tx *Tx) GetLastStamp(chat string) (int64, error) {
-	stamp, _, err := getRow(tx, decodeColumn[int64], "SELECT stamp FROM messages WHERE chat = ? AND stamp != 0 ORDER BY stamp DESC LIMIT 1", chat)
+// GetLastStamp returns the greatest MessageDetails.Stamp of chat that is below limit, or 0.
+func (tx *Tx) GetLastStamp(chat string, limit int64) (int64, error) {
+	stamp, _, err := getRow(tx, decodeColumn[int64], "SELECT stamp FROM messages WHERE chat = ? AND stamp != 0 AND stamp < ? ORDER BY stamp DESC LIMIT 1", chat, limit)
 	return stamp, err
+}
+
+// ListUnsentMessagesStampedAfter returns the rows with a greater stamp that were never submitted, in order of stamp.
+func (tx *Tx) ListUnsentMessagesStampedAfter(stamp int64) ([]Message, error) {
+	return listRows(tx, newMessageDecoder(), selectMessages+"INDEXED BY queued_messages WHERE state = 'queued' AND from_address = '' AND stamp > ? ORDER BY stamp", stamp)
 }
 
 // GetStampBounds returns the SortAt of the rows that precede and follow message in the order of the stamps,

@@ -2,6 +2,7 @@ package imapd
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.org/vostok/internal/relay/budget"
@@ -108,6 +109,7 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 		s.conn.Print("* OK [XACKNOWLEDGED ", formatNumber(highestCursor), "] by a device\r\n")
 	}
 	s.writeLineage()
+	s.conn.Print("* OK [XTIME ", strconv.FormatInt(s.Clock.Now().UnixMilli(), 10), "] milliseconds\r\n")
 	if cursors := formatCursors(devices); cursors != "" {
 		s.conn.Print("* OK [XCURSORS ", cursors, "] by device\r\n")
 	}
