@@ -75,14 +75,13 @@ func ParseDomain(text string) (string, error) {
 	return domain, nil
 }
 
-// ParseRelay returns the domain of a relay that a user typed as a domain, a
-// URL or a "dcaccount:" link.
+// ParseRelay returns the domain of a relay that a user typed as a domain, an IPv4
+// address, a URL, or a "dcaccount:" or "dclogin:" link.
 func ParseRelay(text string) (string, error) {
-	const linkScheme = "dcaccount:"
-	relay := strings.TrimSpace(text)
-	if len(relay) >= len(linkScheme) && strings.EqualFold(relay[:len(linkScheme)], linkScheme) {
-		relay = strings.TrimPrefix(relay[len(linkScheme):], "//")
+	if owner, isLogin, err := ParseLoginLink(text); isLogin {
+		return owner.Domain(), err
 	}
+	relay, _ := cutScheme(text, "dcaccount:")
 	if strings.Contains(relay, "://") {
 		parsed, err := url.Parse(relay)
 		if err != nil {
@@ -98,7 +97,47 @@ func ParseRelay(text string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("invalid relay %q: %w", text, err)
 	}
-	return domain, nil
+	return BracketIP(domain), nil
+}
+
+// ParseLoginLink returns the address in a "dclogin:" link. Its error omits the link's password.
+func ParseLoginLink(text string) (owner Address, isLogin bool, err error) {
+	rest, isLogin := cutScheme(text, "dclogin:")
+	if !isLogin {
+		return "", false, nil
+	}
+	escaped, err := url.PathUnescape(rest[:strings.IndexAny(rest+"?", "/?")])
+	if err == nil {
+		owner, err = Parse(escaped)
+	}
+	if err != nil {
+		return "", true, fmt.Errorf("invalid dclogin: link: %w", err)
+	}
+	return owner, true, nil
+}
+
+// cutScheme removes white space, scheme in any letter case, and two slashes after it.
+func cutScheme(text, scheme string) (rest string, found bool) {
+	rest = strings.TrimSpace(text)
+	if len(rest) < len(scheme) || !strings.EqualFold(rest[:len(scheme)], scheme) {
+		return rest, false
+	}
+	return strings.TrimPrefix(rest[len(scheme):], "//"), true
+}
+
+// BracketIP returns the address literal for an IPv4 address, and any other host unchanged.
+func BracketIP(host string) string {
+	if ip, err := netip.ParseAddr(host); err == nil && ip.Is4() {
+		return "[" + host + "]"
+	}
+	return host
+}
+
+// IsSelfSigned reports whether a chatmail relay at host has a self-signed certificate by
+// default: host is an IP address, or a name that starts with an underscore.
+func IsSelfSigned(host string) bool {
+	_, err := netip.ParseAddr(strings.Trim(host, "[]"))
+	return err == nil || strings.HasPrefix(host, "_")
 }
 
 // UpdateSender returns the address that the relay at domain sends updates from.

@@ -3,11 +3,13 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"example.org/vostok/internal/address"
 )
@@ -112,10 +114,12 @@ func (c *Client) roundTrip(ctx context.Context, call request, result any) error 
 		}
 		body, mediaType = bytes.NewReader(encoded), encodedType
 	}
-	httpRequest, err := http.NewRequestWithContext(ctx, call.method, "https://"+call.domain+call.path, body)
+	httpRequest, err := http.NewRequestWithContext(ctx, call.method, "https://"+strings.Trim(call.domain, "[]")+call.path, body)
 	if err != nil {
 		return err
 	}
+	// The parser refuses an IPv4 address literal, but transports identify a relay by its domain.
+	httpRequest.URL.Host = call.domain
 	if body != nil {
 		httpRequest.Header.Set("Content-Type", mediaType)
 	}
@@ -127,7 +131,10 @@ func (c *Client) roundTrip(ctx context.Context, call request, result any) error 
 	httpRequest.Header["Idempotency-Key"] = nil
 
 	response, err := c.transport.RoundTrip(httpRequest)
-	if err != nil {
+	if _, isUnverified := errors.AsType[*tls.CertificateVerificationError](err); isUnverified && address.IsSelfSigned(call.domain) {
+		// Anyone on the path could forge its notices, so it serves as a stock relay.
+		return fmt.Errorf("the certificate is self-signed: %w", ErrUnsupported)
+	} else if err != nil {
 		return err
 	}
 	defer response.Body.Close()

@@ -19,6 +19,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 )
 
@@ -135,9 +136,8 @@ func (n *Network) WithTLSOptions(configure func(*tls.Config)) *Network {
 	return &derived
 }
 
-// WithSelfSignedRelays returns a copy of n that takes any certificate from a host that
-// can get no public one: an IP address, or a name that starts with an underscore.
-// Chatmail relays deliver to those, and rely on end-to-end encryption.
+// WithSelfSignedRelays returns a copy of n that takes any certificate from a host for which
+// address.IsSelfSigned is true. Chatmail relays deliver to those, and rely on end-to-end encryption.
 func (n *Network) WithSelfSignedRelays() *Network {
 	derived := *n
 	derived.acceptsSelfSigned = true
@@ -203,7 +203,7 @@ func (n *Network) TLSConfig(serverName string) *tls.Config {
 	// Every Vostok relay has this post-quantum hybrid, whose P-256 half costs less than
 	// the X25519 of the default. Other servers take its share for P-256 alone.
 	config.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768, tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
-	config.InsecureSkipVerify = n.acceptsSelfSigned && (strings.HasPrefix(serverName, "_") || net.ParseIP(serverName) != nil)
+	config.InsecureSkipVerify = n.acceptsSelfSigned && address.IsSelfSigned(serverName)
 	if n.configureTLS != nil {
 		n.configureTLS(config)
 	}
@@ -281,7 +281,7 @@ func (n *Network) NewHTTPTransport() *http.Transport {
 			if err != nil {
 				return nil, err
 			}
-			return n.DialForRequest(ctx, domain, HTTPS)
+			return n.DialForRequest(ctx, address.BracketIP(domain), HTTPS)
 		},
 		DialContext: func(_ context.Context, _, hostPort string) (net.Conn, error) {
 			return nil, fmt.Errorf("connect to %s: HTTP without TLS is not allowed", hostPort)

@@ -33,7 +33,7 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 	login := profile.GenerateCredentials(domain)
 	requestContext, cancel := context.WithTimeout(ctx, profile.APITimeout)
 	defer cancel()
-	info, isStock, err := c.Moves.EnsureAccount(requestContext, login, api.ParseInvitation(relay), c.DeviceID)
+	info, isStock, err := c.Moves.CreateAddress(requestContext, login, api.SignUpLink(relay), c.DeviceID)
 	c.HTTPTransport.CloseIdleConnections()
 	if err != nil {
 		return nil, fmt.Errorf("create an address on %s: %w", domain, err)

@@ -79,7 +79,7 @@ type Session struct {
 func Dial(ctx context.Context, relays *network.Network, owner address.Address, password string) (*Session, error) {
 	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	socket, err := relays.DialForRequest(dialContext, owner.Domain(), network.IMAP)
+	socket, err := relays.DialMail(dialContext, owner.Domain(), network.IMAP)
 	if err != nil {
 		return nil, err
 	}

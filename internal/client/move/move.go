@@ -75,7 +75,7 @@ func (c *Service) SaveMove(ctx context.Context, relay string, options Options) (
 	return c.changeList(ctx, options, func(current []address.Address) listEdit {
 		index := slices.IndexFunc(current, func(entry address.Address) bool { return entry.Domain() == domain })
 		if index < 0 {
-			return listEdit{addedDomain: domain, invitation: api.ParseInvitation(relay), removed: current}
+			return listEdit{addedDomain: domain, link: api.SignUpLink(relay), removed: current}
 		}
 		return listEdit{subject: current[index], removed: slices.Delete(slices.Clone(current), index, index+1)}
 	})
@@ -88,7 +88,7 @@ func (c *Service) SaveAddition(ctx context.Context, relay string) (*SavedChange,
 		return nil, err
 	}
 	return c.changeList(ctx, Options{}, func([]address.Address) listEdit {
-		return listEdit{addedDomain: domain, invitation: api.ParseInvitation(relay)}
+		return listEdit{addedDomain: domain, link: api.SignUpLink(relay)}
 	})
 }
 
@@ -111,7 +111,7 @@ var errOnlyPublished = errors.New("your relays have the change, but this device 
 type listEdit struct {
 	// addedDomain is the relay of the address to create, or empty.
 	addedDomain string
-	invitation  string
+	link        api.SignUpLink
 	removed     []address.Address
 	// subject becomes ChangeResult.Address if no address is created.
 	subject address.Address
@@ -248,7 +248,7 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 		proposed := c.proposeCredentials(edit)
 		signUp := func(ctx context.Context) (api.Info, error) {
 			start := time.Now()
-			info, isStock, err := c.EnsureAccount(ctx, proposed, edit.invitation, a.State.ListLinkedDevices()...)
+			info, isStock, err := c.CreateAddress(ctx, proposed, edit.link, a.State.ListLinkedDevices()...)
 			signUpTime, signUpMark = info.Time, c.Clock.Mark()
 			if err == nil {
 				login = *info.Login

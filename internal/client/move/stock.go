@@ -10,7 +10,6 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
@@ -30,20 +29,6 @@ const (
 	stockBurstSize      = 5
 	stockSubmitInterval = 1250 * time.Millisecond
 )
-
-// EnsureAccount creates the account if it does not exist. On a stock relay the
-// first IMAP login does that, and info has only this device's time.
-func (c *Service) EnsureAccount(ctx context.Context, login api.Credentials, invitation string, devices ...api.ID) (info api.Info, isStock bool, err error) {
-	if info, err = c.API.AcceptInvitation(ctx, login, invitation, devices...); !errors.Is(err, api.ErrUnsupported) {
-		return info, false, err
-	}
-	session, err := fetch.Dial(ctx, c.Network, login.Address, login.Password)
-	if err != nil {
-		return api.Info{}, true, fmt.Errorf("the server is no Vostok relay, and the login as on a chatmail relay failed: %w", err)
-	}
-	session.Close()
-	return api.Info{Time: c.Clock.Now(), Login: &login}, true, nil
-}
 
 // stockMessage is one chunk. A retry sends the same bytes, so that receivers can drop
 // the repetition.

@@ -32,7 +32,7 @@ const (
 	profileStateName   = "profile"
 	profileStateFormat = 1
 
-	// localPartLength is the only length that stock chatmail relays accept.
+	// localPartLength is the length that stock chatmail relays accept by default.
 	localPartLength = 9
 
 	// APITimeout limits a small request to a relay, in real time.

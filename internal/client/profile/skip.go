@@ -81,7 +81,7 @@ func IsSkipped(ctx context.Context, domain string) bool {
 type skippingTransport struct{ next http.RoundTripper }
 
 func (t skippingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	list, domain := GetSkipList(request.Context()), request.URL.Hostname()
+	list, domain := GetSkipList(request.Context()), request.URL.Host
 	switch isSkipped, mayStraggle := list.classify(domain); {
 	case isSkipped:
 		return nil, ErrRelaySkipped
