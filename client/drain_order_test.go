@@ -68,6 +68,19 @@ func TestDrainOrderTellsSiblingThatHasNoAccountRecord(t *testing.T) {
 	}
 }
 
+// submissionFilter fails a TLS handshake that asks for submission on the HTTPS port.
+type submissionFilter struct {
+	net.Conn
+	isDown *atomic.Bool
+}
+
+func (f submissionFilter) Write(data []byte) (int, error) {
+	if f.isDown.Load() && strings.Contains(string(data), "\x00\x05\x04"+network.ProtocolSMTP) {
+		return 0, errors.New("submission is down")
+	}
+	return f.Conn.Write(data)
+}
+
 func TestMoveIsNotQueuedUntilItsDrainStartsWithoutTheDevice(t *testing.T) {
 	f := startMoveFixture(t, 2)
 	var isSubmissionDown atomic.Bool
@@ -76,7 +89,7 @@ func TestMoveIsNotQueuedUntilItsDrainStartsWithoutTheDevice(t *testing.T) {
 			return nil, errors.New("submission is down")
 		}
 		return new(net.Dialer).DialContext(ctx, protocol, hostPort)
-	})
+	}).WithConnectionWrapper(func(socket net.Conn) net.Conn { return submissionFilter{socket, &isSubmissionDown} })
 	mover, err := client.Create(t.Context(), t.TempDir(), f.Domain(0), client.Options{Network: relays})
 	f.requireSuccess(err)
 	defer func() { f.requireSuccess(mover.Close()) }()

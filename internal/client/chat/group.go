@@ -164,7 +164,7 @@ func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profi
 			return "", nil, err
 		}
 		// The member may hold the invite link.
-		return "Removed " + describeMember(state, member) + ".", headers, c.endInvitation(tx, id)
+		return "Removed " + describeMember(state, member) + ".", headers, c.Records.EndInvitation(tx, id)
 	})
 }
 
@@ -257,7 +257,7 @@ func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, a
 		isRemovedAfterLeaving = hasLeft && isNew && isMember && view.Subject != view.Sender && !view.HasMember(view.Subject)
 	})
 	if err = errors.Join(err, seenErr); err == nil && isRemovedAfterLeaving {
-		err = c.endInvitation(tx, view.ID)
+		err = c.Records.EndInvitation(tx, view.ID)
 	}
 	return isMember, newcomers, err
 }
@@ -306,7 +306,7 @@ func (c *Service) updateGroup(tx *store.Tx, id string, view *group.View, merge f
 		isNewRemoval := stored == nil && (member.ChangedAt >= own.ChangedAt || member.Fingerprint == view.Subject) || stored != nil && (!stored.Removed || stored.HasLeft)
 		switch {
 		case member.Removed && !member.HasLeft && isNewRemoval:
-			err = c.endInvitation(tx, id)
+			err = c.Records.EndInvitation(tx, id)
 		case !member.Removed && (stored == nil || stored.Removed || stored.Address != member.Address):
 			err = c.Contacts.AddGroupMember(tx, member)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/client/profile"
@@ -38,7 +39,7 @@ const maxKeyRequestCount = 14
 
 // listPasswords returns the passwords of the user's links and of the links that await a key.
 func (c *Service) listPasswords(tx *store.Tx) (passwords []string, err error) {
-	invitations, err := c.listInvitations(tx)
+	invitations, err := c.Records.ListValidInvitations(tx)
 	if err != nil {
 		return nil, err
 	}
@@ -150,6 +151,10 @@ func (c *Service) submitHandshake(ctx context.Context, handshake store.Handshake
 	step, inviter := stepKey, c.Fingerprint()
 	if link, err := invitation.Parse(handshake.Link); err == nil {
 		step, inviter = stepKeyRequest, link.Fingerprint
+		moved, err := c.Records.LookUpInviter(ctx, link.Locator)
+		c.LogFailure(ctx, "look up the inviter", err)
+		// The record can be older than the link.
+		handshake.Recipients = slices.Compact(slices.Sorted(slices.Values(append(moved, handshake.Recipients...))))
 	}
 	var own *cert.Certificate
 	mailboxes, err := profile.Read(c.Profile, func(tx *store.Tx) (_ []store.Mailbox, err error) {

@@ -30,7 +30,7 @@ type Invitation struct {
 
 // findInvitation returns nil unless token is that of a valid link.
 func (c *Service) findInvitation(tx *store.Tx, token string) (*store.Invitation, error) {
-	invitations, err := c.listInvitations(tx)
+	invitations, err := c.Records.ListValidInvitations(tx)
 	if index := slices.IndexFunc(invitations, func(entry store.Invitation) bool { return entry.Token == token }); index >= 0 {
 		return &invitations[index], nil
 	}
@@ -50,11 +50,13 @@ func (c *Service) GetInviteLink(groupID string) (string, error) {
 			}
 			link.GroupName = cmp.Or(profile.NormalizeName(state.Name), groupID)
 		}
-		own, err := profile.GetOwnCertificate(tx)
-		if err == nil {
-			link.Addresses = own.RelayList().Addresses
-			link.Token, err = c.ensureInvitation(tx, groupID)
+		own, certificateErr := profile.GetOwnCertificate(tx)
+		stored, err := records.LoadAccount(tx)
+		if err := cmp.Or(certificateErr, err); err != nil {
+			return err
 		}
+		link.Token, err = c.ensureInvitation(tx, groupID)
+		link.Addresses, link.Locator = own.RelayList().Addresses, c.Records.DeriveInvitationLocator(stored.State, link.Token).Locator
 		return err
 	})
 	if err != nil {
@@ -66,7 +68,7 @@ func (c *Service) GetInviteLink(groupID string) (string, error) {
 // ensureInvitation returns the token of the valid link to groupID, and writes only if there is none.
 func (c *Service) ensureInvitation(tx *store.Tx, groupID string) (token string, err error) {
 	stored, accountErr := records.LoadAccount(tx)
-	invitations, err := c.listInvitations(tx)
+	invitations, err := c.Records.ListValidInvitations(tx)
 	if err := cmp.Or(accountErr, err); err != nil {
 		return "", err
 	}
@@ -74,14 +76,14 @@ func (c *Service) ensureInvitation(tx *store.Tx, groupID string) (token string, 
 		return invitations[index].Token, nil
 	}
 	token = strings.ToLower(rand.Text())
-	return token, tx.PutInvitation(store.Invitation{Group: groupID, Token: token, Scope: c.formatInvitationScope(stored.State, groupID)})
+	return token, tx.PutInvitation(store.Invitation{Group: groupID, Token: token, Scope: c.Records.FormatInvitationScope(stored.State, groupID)})
 }
 
 // WithdrawInviteLink invalidates what GetInviteLink has returned for groupID on any device. The
 // revision is the time, so that it also exceeds one that this device has not seen.
 func (c *Service) WithdrawInviteLink(groupID string) error {
 	return c.Store.Update(context.Background(), func(tx *store.Tx) error {
-		if err := c.withdrawInvitations(tx, groupID, c.Clock.Now().UnixMilli()); err != nil {
+		if err := c.Records.WithdrawInvitations(tx, groupID, c.Clock.Now().UnixMilli()); err != nil {
 			return err
 		}
 		// With the replacement stored, the GetInviteLink that follows cannot fail on a full disk.

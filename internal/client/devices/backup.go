@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 )
 
@@ -104,7 +105,7 @@ func (c *Service) Restore(ctx context.Context, directory string, backup io.Reade
 			original.Location = account.Location(message.LiteralData.FileName)
 			state.PutDevice(original)
 			// A release that wrote no location did not record the ends of links to groups either.
-			if err := chat.RestoreInvitations(tx, state, original.ID, c.DeviceID, original.Location != ""); err != nil {
+			if err := records.RestoreInvitations(tx, state, original.ID, c.DeviceID, original.Location != ""); err != nil {
 				return "", err
 			}
 		}

@@ -11,10 +11,10 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/client/account"
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/siblings"
+	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 )
 
@@ -133,7 +133,7 @@ func (c *Service) succeedDevice(tx *store.Tx, state *account.State, predecessor 
 	prefix := predecessor.ComputeSuccessorPrefix()
 	id := profile.DeviceID(prefix) + profile.GenerateDeviceID()[len(prefix):]
 	state.PutDevice(account.Device{ID: id, LinkedAt: account.NewTimestamp(c.Clock.Now()), Name: predecessor.Name, SharedCursor: cursor, Location: c.computeLocation(tx)})
-	return true, errors.Join(chat.TransferInvitations(tx, c.GetDeviceID(), id), c.ReplaceDeviceID(tx, id), requestLinkPublication(tx))
+	return true, errors.Join(records.TransferInvitations(tx, c.GetDeviceID(), id), c.ReplaceDeviceID(tx, id), requestLinkPublication(tx))
 }
 
 // relinkCopy makes device a sibling of its successor.

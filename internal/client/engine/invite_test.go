@@ -53,3 +53,46 @@ func TestInviteLinkLastsUntilAnyDeviceWithdrawsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestInviteLinkOutlivesItsRelayUnlessItIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		move    func(*testDevice)
+		isValid bool
+	}{
+		"move": {func(d *testDevice) { d.moveTo(1) }, true},
+		"move on a sibling": {func(d *testDevice) {
+			d.linkSibling().moveTo(1)
+			syncDevices(d)
+		}, true},
+		"reset before the move": {func(d *testDevice) {
+			requireNoError(d.t, d.WithdrawInviteLink(""))
+			d.moveTo(1)
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relays := relaytest.Start(t, 3, relaytest.Options{})
+			alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 2)
+			text, err := alice.GetInviteLink("")
+			link, parseErr := invitation.Parse(text)
+			requireNoError(t, errors.Join(err, parseErr))
+			test.move(alice)
+			relays.Stop(0)
+			if found, err := bob.Records.LookUpInviter(t.Context(), link.Locator); err != nil || (len(found) > 0) != test.isValid {
+				t.Fatalf("LookUpInviter = %v, %v; expected addresses = %t", found, err, test.isValid)
+			}
+			if !test.isValid {
+				return
+			}
+			_, err = bob.Join(t.Context(), text)
+			requireNoError(t, err)
+			relays.WaitUntil("both are contacts", func() bool {
+				_, _ = alice.Sync(t.Context()), bob.Sync(t.Context()) // The old relay fails.
+				_, aliceErr := alice.GetContact(bob.Fingerprint())
+				_, bobErr := bob.GetContact(alice.Fingerprint())
+				return aliceErr == nil && bobErr == nil
+			})
+		})
+	}
+}

@@ -354,7 +354,7 @@ func (c *Client) readBeforeSending(ctx context.Context) error {
 	return err
 }
 
-// probeSubmission fails unless the submission port of a current relay accepts a connection.
+// probeSubmission fails unless a current relay accepts a connection for submission.
 func (c *Client) probeSubmission(ctx context.Context) error {
 	addresses, err := c.ListAddresses()
 	if err != nil {
@@ -363,7 +363,7 @@ func (c *Client) probeSubmission(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshLoginTimeout)
 	defer cancel()
 	_, err = hedge.Do(ctx, failingRelayTimeout, addresses, func(ctx context.Context, route profile.Address) (struct{}, error) {
-		connection, err := c.Network.Dial(ctx, route.Domain(), network.Submission)
+		connection, err := c.Network.DialMail(ctx, route.Domain(), network.Submission)
 		if err == nil {
 			_ = connection.Close() // Nothing was written.
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -82,20 +83,30 @@ func (c *Service) writeLocator(ctx context.Context, a *announce.Account, hosts [
 	if err != nil {
 		return err
 	}
-	operations := listWrites(hosts, key, sealed)
-	crashpoint.Reach("client.locator.before-write")
-	results, err := c.NewRecordProxy().Exchange(ctx, a, operations)
+	invitationWrites, err := c.listInvitationWrites(a, hosts)
 	if err != nil {
-		return profile.RelayFailure{Err: fmt.Errorf("write locator record: %w", err)}
+		return err
+	}
+	crashpoint.Reach("client.locator.before-write")
+	proxy, failures := c.NewRecordProxy(), make(map[string]error)
+	for batch := range slices.Chunk(append(listWrites(hosts, key, sealed), invitationWrites...), api.MaxRecordOperations) {
+		results, err := proxy.Exchange(ctx, a, batch)
+		if err != nil {
+			return profile.RelayFailure{Err: fmt.Errorf("write locator record: %w", err)}
+		}
+		for index, result := range results {
+			switch write := batch[index]; {
+			case result.Error == nil || failures[write.Relay] != nil:
+			case result.Error.Code == api.CodeConflict: // A sibling has written this list or a newer one.
+			case result.Error.Code == api.CodeForbidden && write.Key != key: // A full store still keeps the locator.
+			default:
+				failures[write.Relay] = result.Error
+			}
+		}
 	}
 	return c.UpdateAccount(ctx, func(_ *store.Tx, stored *announce.Account, now time.Time) error {
-		for index, result := range results {
-			var failure error
-			// A conflict means that a sibling has written this list or a newer one.
-			if result.Error != nil && result.Error.Code != api.CodeConflict {
-				failure = result.Error
-			}
-			announce.ApplyLocatorWrite(stored, hosts[index], a.State.Version(), failure, now)
+		for _, host := range hosts {
+			announce.ApplyLocatorWrite(stored, host, a.State.Version(), failures[host], now)
 		}
 		return nil
 	})

@@ -4,6 +4,7 @@ package invitation
 
 import (
 	"cmp"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/url"
@@ -13,6 +14,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/locator"
 )
 
 const (
@@ -40,6 +42,9 @@ type Link struct {
 	Group, GroupName string
 	// IsLegacy means that the inviter hands out their key only on an unencrypted request.
 	IsLegacy bool
+	// Locator names the record that has the inviter's addresses after a move. It has no
+	// Relays in a link of Delta Chat, which ignores the parameter.
+	Locator locator.Locator
 }
 
 // GetPassword returns the password of the two mails that fetch the inviter's key.
@@ -60,6 +65,9 @@ func (l Link) String() string {
 	}
 	if l.Group != "" {
 		link += "&x=" + l.Group + "&g=" + url.QueryEscape(l.GroupName)
+	}
+	if encoded := l.Locator.Marshal(); encoded != nil {
+		link += "&vl=" + base64.RawURLEncoding.EncodeToString(encoded)
 	}
 	return link
 }
@@ -92,6 +100,12 @@ func Parse(text string) (link Link, err error) {
 	}
 	link.Name, link.Token, link.Group, link.GroupName = parameters["n"], parameters["s"], parameters["x"], parameters["g"]
 	link.IsLegacy = parameters["v"] != "3"
+	// The link still works without its locator, as long as one of its addresses does.
+	if encoded, err := base64.RawURLEncoding.DecodeString(parameters["vl"]); err == nil {
+		if parsed, err := locator.Parse(encoded); err == nil {
+			link.Locator = parsed
+		}
+	}
 	for entry := range strings.SplitSeq(parameters["a"]+","+parameters["r"], ",") {
 		if parsed, err := address.Parse(entry); err == nil && !slices.Contains(link.Addresses, parsed) && len(link.Addresses) < cert.MaxAddresses {
 			link.Addresses = append(link.Addresses, parsed)

@@ -93,8 +93,33 @@ func (l Locator) deriveEncryptionKey() [32]byte {
 // followed by the time, so no write needs a read: a stale device cannot replace
 // a newer list, and a later write of the same list renews the record.
 func (o Owner) Seal(certificate *cert.Certificate, now time.Time) (record.Record, error) {
-	sequence := uint64(certificate.RelayList().Version)<<32 | uint64(uint32(now.Unix()))
-	return o.signer.Seal(o.deriveEncryptionKey(), sequence, certificate.Bytes())
+	return o.seal(certificate.Bytes(), certificate.RelayList().Version, now)
+}
+
+// SealAddresses is Seal for the record of an invite link, which holds only a relay list.
+func (o Owner) SealAddresses(addresses []address.Address, version uint32, now time.Time) (record.Record, error) {
+	return o.seal([]byte(address.Join(addresses, ",")), version, now)
+}
+
+func (o Owner) seal(content []byte, version uint32, now time.Time) (record.Record, error) {
+	return o.signer.Seal(o.deriveEncryptionKey(), uint64(version)<<32|uint64(uint32(now.Unix())), content)
+}
+
+// OpenAddresses reverses [Owner.SealAddresses].
+func (l Locator) OpenAddresses(sealed record.Record) (addresses []address.Address, err error) {
+	plaintext, err := sealed.Open(l.Key, l.deriveEncryptionKey())
+	if err != nil {
+		return nil, err
+	}
+	// The last part of too long a list has a comma, which no address does.
+	for _, text := range strings.SplitN(string(plaintext), ",", cert.MaxAddresses) {
+		parsed, err := address.Parse(text)
+		if err != nil {
+			return nil, err
+		}
+		addresses = append(addresses, parsed)
+	}
+	return addresses, nil
 }
 
 // GetVersion returns the list version that a record claims, without verifying it.

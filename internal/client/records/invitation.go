@@ -1,24 +1,25 @@
-package chat
+package records
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
-	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/locator"
 	"example.org/vostok/internal/format/record"
 )
 
-// formatInvitationScope returns the state in which a new link to groupID is valid. Only the device
+// FormatInvitationScope returns the state in which a new link to groupID is valid. Only the device
 // that made it answers, so that a joiner is admitted once. Retiring the locator withdraws all
 // links, since each would hand out the new addresses.
-func (c *Service) formatInvitationScope(state *account.State, groupID string) string {
+func (c *Service) FormatInvitationScope(state *account.State, groupID string) string {
 	return formatDeviceScope(state, c.GetDeviceID(), groupID)
 }
 
@@ -61,28 +62,28 @@ func hasReadAccountRecord(a *announce.Account) bool {
 	return readCount > 0 && 2*readCount >= hostCount
 }
 
-// endInvitation ends this device's link to groupID, if it has one.
-func (c *Service) endInvitation(tx *store.Tx, groupID string) error {
+// EndInvitation ends this device's link to groupID, if it has one.
+func (c *Service) EndInvitation(tx *store.Tx, groupID string) error {
 	invitations, err := tx.ListInvitations()
 	if err != nil || !slices.ContainsFunc(invitations, func(entry store.Invitation) bool { return entry.Group == groupID }) {
 		return err
 	}
-	stored, err := records.LoadAccount(tx)
+	stored, err := LoadAccount(tx)
 	if err != nil {
 		return err
 	}
 	stored.State.RecordInviteEnd(groupID)
 	tx.NotifyWatcher()
-	return errors.Join(tx.DeleteInvitation(groupID), c.Records.SaveAccount(tx, stored))
+	return errors.Join(tx.DeleteInvitation(groupID), c.SaveAccount(tx, stored))
 }
 
-// listInvitations returns the valid links of this device.
-func (c *Service) listInvitations(tx *store.Tx) ([]store.Invitation, error) {
+// ListValidInvitations returns the valid links of this device.
+func (c *Service) ListValidInvitations(tx *store.Tx) ([]store.Invitation, error) {
 	invitations, err := tx.ListInvitations()
 	if err != nil || len(invitations) == 0 {
 		return nil, err
 	}
-	stored, accountErr := records.LoadAccount(tx)
+	stored, accountErr := LoadAccount(tx)
 	own, err := profile.GetOwnCertificate(tx)
 	if err := errors.Join(accountErr, err); err != nil {
 		return nil, err
@@ -98,7 +99,7 @@ func (c *Service) listInvitations(tx *store.Tx) ([]store.Invitation, error) {
 	return slices.DeleteFunc(invitations, func(entry store.Invitation) bool {
 		isLegacy := stored.State.InviteRevisions[entry.Group] == 0 && slices.Contains(legacyScopes, entry.Scope)
 		isRestored := entry.Scope == formatRestoredScope(stored.State, c.GetDeviceID(), entry.Group) && hasReadAccountRecord(&stored.Account)
-		return !isLegacy && !isRestored && entry.Scope != c.formatInvitationScope(stored.State, entry.Group)
+		return !isLegacy && !isRestored && entry.Scope != c.FormatInvitationScope(stored.State, entry.Group)
 	}), nil
 }
 
@@ -114,13 +115,63 @@ func TransferInvitations(tx *store.Tx, previousID, newID profile.DeviceID) error
 	return err
 }
 
-// withdrawInvitations withdraws the links to groupID on all devices.
-func (c *Service) withdrawInvitations(tx *store.Tx, groupID string, minRevision int64) error {
-	stored, err := records.LoadAccount(tx)
+// WithdrawInvitations withdraws the links to groupID on all devices.
+func (c *Service) WithdrawInvitations(tx *store.Tx, groupID string, minRevision int64) error {
+	stored, err := LoadAccount(tx)
 	if err != nil {
 		return err
 	}
 	stored.State.RaiseInviteRevision(groupID, minRevision)
 	tx.NotifyWatcher()
-	return errors.Join(tx.DeleteInvitation(groupID), c.Records.SaveAccount(tx, stored))
+	return errors.Join(tx.DeleteInvitation(groupID), c.SaveAccount(tx, stored))
+}
+
+// DeriveInvitationLocator returns the record in which the holders of the link with token find the
+// user's addresses. It is not the certificate's locator, which would outlast the link's withdrawal.
+func (c *Service) DeriveInvitationLocator(state *account.State, token string) locator.Owner {
+	return locator.Derive(c.Identity, "invitation "+token, state.ListRecordRelays())
+}
+
+// listInvitationWrites returns the writes to hosts that keep this device's valid links usable. Until
+// an address is removed, each link has one that works.
+func (c *Service) listInvitationWrites(a *announce.Account, hosts []string) (operations []api.RecordOperation, err error) {
+	if len(a.State.ListRemovedAddresses()) == 0 {
+		return nil, nil
+	}
+	invitations, err := profile.Read(c.Profile, c.ListValidInvitations)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range invitations {
+		owner := c.DeriveInvitationLocator(a.State, entry.Token)
+		sealed, err := owner.SealAddresses(a.State.ListAddresses(), a.State.Version(), c.GetCorrectedTime(a))
+		if err != nil {
+			return nil, err
+		}
+		operations = append(operations, listWrites(hosts, owner.Key, sealed)...)
+	}
+	return operations, nil
+}
+
+// LookUpInviter returns the newest addresses in the record of an invite link, or none if the
+// inviter has not written it.
+func (c *Service) LookUpInviter(ctx context.Context, link locator.Locator) (addresses []profile.Address, err error) {
+	a, err := c.ReadAccount()
+	if err != nil || len(link.Relays) == 0 {
+		return nil, err
+	}
+	var operations []api.RecordOperation
+	for _, host := range link.Relays {
+		operations = append(operations, api.RecordOperation{Relay: host, Key: link.Key, IsLookup: true})
+	}
+	results, err := c.NewRecordProxy().Exchange(ctx, a, operations)
+	var newest uint64
+	for _, result := range results {
+		if sealed := result.Record; sealed != nil && sealed.Sequence > newest {
+			if opened, err := link.OpenAddresses(*sealed); err == nil {
+				newest, addresses = sealed.Sequence, opened
+			}
+		}
+	}
+	return addresses, err
 }

@@ -1,0 +1,142 @@
+package engine
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testnet"
+)
+
+const (
+	issuedLocalPart = "issuedbyrelay"
+	issuedPassword  = `a"b\c&d+e%f#0123456789-0123456789`
+)
+
+// startStockRelay serves the sign-up of a stock relay with a self-signed certificate: credentials at
+// signUpPath, and IMAP for the logins that isAllowed accepts.
+func startStockRelay(t *testing.T, domain, signUpPath string, isAllowed func(localPart, password string) bool) *network.Network {
+	web := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch {
+		case request.Method == http.MethodPost && request.URL.RequestURI() == signUpPath:
+			_ = json.NewEncoder(writer).Encode(map[string]string{"email": issuedLocalPart + "@" + domain, "password": issuedPassword})
+		case strings.HasPrefix(request.URL.Path, api.PathPrefix):
+			t.Errorf("%s was requested from a server whose certificate is not verified", request.URL.Path)
+		default:
+			http.NotFound(writer, request)
+		}
+	}))
+	web.Config.ErrorLog = log.New(io.Discard, "", 0)
+	web.StartTLS()
+	t.Cleanup(web.Close)
+	imap, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: web.TLS.Certificates})
+	requireNoError(t, err)
+	t.Cleanup(func() { imap.Close() })
+	go func() {
+		for connection, err := imap.Accept(); err == nil; connection, err = imap.Accept() {
+			go serveStockIMAP(connection, isAllowed)
+		}
+	}()
+	authority, err := testnet.NewAuthority()
+	requireNoError(t, err)
+	file := network.File{CAFile: filepath.Join(t.TempDir(), "ca.pem"), Relays: []network.Node{{
+		Domain: domain, Host: "127.0.0.1", HTTPSPort: web.Listener.Addr().(*net.TCPAddr).Port, IMAPPort: imap.Addr().(*net.TCPAddr).Port,
+	}}}
+	requireNoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
+	relays, err := network.FromFile(file)
+	requireNoError(t, err)
+	return relays
+}
+
+func serveStockIMAP(connection net.Conn, isAllowed func(localPart, password string) bool) {
+	defer connection.Close()
+	fmt.Fprint(connection, "* OK [CAPABILITY IMAP4rev1] Ready\r\n")
+	for lines := bufio.NewScanner(connection); lines.Scan(); {
+		fields, reply := strings.Fields(lines.Text()), "OK Done"
+		switch fields[1] {
+		case "LOGIN":
+			localPart, _, _ := strings.Cut(fields[2][1:], "@")
+			if password, _ := strconv.Unquote(fields[3]); !isAllowed(localPart, password) {
+				reply = "NO [AUTHENTICATIONFAILED] Authentication failed."
+			}
+		case "SELECT":
+			fmt.Fprint(connection, "* 0 EXISTS\r\n* OK [UIDVALIDITY 1] -\r\n")
+		}
+		fmt.Fprintf(connection, "%s %s\r\n", fields[0], reply)
+	}
+}
+
+func isIssuedLogin(localPart, password string) bool {
+	return localPart == issuedLocalPart && password == issuedPassword
+}
+
+func hasIssuedLengths(localPart, password string) bool {
+	return len(localPart) == len(issuedLocalPart) && len(password) >= len(issuedPassword)-3
+}
+
+func TestSignUpFollowsTheRulesOfAStockRelay(t *testing.T) {
+	t.Parallel()
+	const loginLink = "dclogin:issuedbyrelay@[192.0.2.1]?p=a%22b%5Cc%26d%2Be%25f%230123456789-0123456789&v=1&ih=192.0.2.1&sh=192.0.2.1&ic=3"
+	for _, test := range []struct {
+		typed, domain, signUpPath string
+		isAllowed                 func(localPart, password string) bool
+		expectedError             string
+	}{
+		{"_stock.test", "_stock.test", "/new", hasIssuedLengths, ""},
+		{"192.0.2.1", "[192.0.2.1]", "/new", hasIssuedLengths, ""},
+		{"[192.0.2.1]", "[192.0.2.1]", "/new", isIssuedLogin, ""},
+		{"DCACCOUNT:https://192.0.2.1/new_email?t=1w_7", "[192.0.2.1]", "/new_email?t=1w_7", isIssuedLogin, ""},
+		{loginLink, "[192.0.2.1]", "/none", isIssuedLogin, ""},
+		{loginLink + "&iu=other", "[192.0.2.1]", "/none", isIssuedLogin, "parameter iu"},
+		{"_closed.test", "_closed.test", "/new", func(_, _ string) bool { return false }, "Authentication failed"},
+		{"stock.test", "stock.test", "/new", hasIssuedLengths, "certificate"},
+	} {
+		t.Run(test.typed, func(t *testing.T) {
+			t.Parallel()
+			relays := startStockRelay(t, test.domain, test.signUpPath, test.isAllowed)
+			device, err := Create(t.Context(), t.TempDir(), test.typed, profile.Options{Network: relays})
+			if test.expectedError != "" {
+				if err == nil || !strings.Contains(err.Error(), test.expectedError) {
+					t.Fatalf("Create returned %v, expected an error with %q", err, test.expectedError)
+				}
+				return
+			}
+			requireNoError(t, err)
+			defer func() { requireNoError(t, device.Close()) }()
+			a, err := device.Records.ReadAccount()
+			requireNoError(t, err)
+			login, _ := a.State.FindCredentials(a.State.ListAddresses()[0])
+			if login.Address.Domain() != test.domain || !test.isAllowed(login.Address.Local(), login.Password) {
+				t.Errorf("the profile has the login %+v, expected one that %s accepts", login, test.domain)
+			}
+		})
+	}
+}
+
+func TestDevicesThatProposeOneLoginGetOneAddressFromAStockRelay(t *testing.T) {
+	t.Parallel()
+	relays, proposed := startStockRelay(t, "_stock.test", "/new", hasIssuedLengths), profile.GenerateCredentials("_stock.test")
+	var logins [2]api.Credentials
+	for index := range logins {
+		info, _, err := newClient(profile.Options{Network: relays}).Moves.CreateAddress(t.Context(), proposed, "")
+		requireNoError(t, err)
+		logins[index] = *info.Login
+	}
+	if logins[0] != logins[1] || logins[0].Address.Local() == issuedLocalPart {
+		t.Errorf("the logins are %+v, expected one that follows from the proposal", logins)
+	}
+}

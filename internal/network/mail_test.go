@@ -1,0 +1,46 @@
+package network
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"testing"
+)
+
+// A stock relay routes by the offered protocol and confirms none. So does a plain web server.
+func TestMailOnTheHTTPSPortNeedsAGreeting(t *testing.T) {
+	web := httptest.NewTLSServer(http.NotFoundHandler())
+	defer web.Close()
+	errBlocked := errors.New("port is blocked")
+	for _, greeting := range []string{"* OK Ready\r\n", ""} {
+		relays := Public(PublicOptions{AllowedPrivate: []netip.Prefix{netip.MustParsePrefix("127.0.0.0/8")}})
+		relays = relays.WithDialer(func(_ context.Context, _, hostPort string) (net.Conn, error) {
+			if hostPort != "127.0.0.1:443" {
+				return nil, errBlocked
+			}
+			deviceSide, relaySide := net.Pipe()
+			go func() {
+				defer relaySide.Close()
+				_, _ = io.WriteString(tls.Server(relaySide, &tls.Config{Certificates: web.TLS.Certificates, SessionTicketsDisabled: true}), greeting)
+			}()
+			return deviceSide, nil
+		})
+		connection, err := relays.DialMail(t.Context(), "[127.0.0.1]", IMAP)
+		if greeting == "" {
+			if !errors.Is(err, errBlocked) {
+				t.Errorf("without a greeting, DialMail returned %v, expected the error of the IMAP port", err)
+			}
+			continue
+		}
+		requireNoError(t, err)
+		if received, _ := io.ReadAll(connection); string(received) != greeting {
+			t.Errorf("the connection yields %q, expected %q", received, greeting)
+		}
+		connection.Close()
+	}
+}
