@@ -13,8 +13,8 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
-	"example.org/vostok/internal/client/siblings"
 	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/siblings"
 	"example.org/vostok/internal/client/store"
 )
 
