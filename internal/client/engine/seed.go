@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
@@ -23,6 +24,8 @@ type SeedProfile struct {
 	RecordRelays []string
 	// Flagged has the addresses that the same certificate flags.
 	Flagged []profile.Address
+	// Partners has, by domain, the partners that the relays of Credentials have named.
+	Partners map[string][]string
 	// DeviceID is random if empty.
 	DeviceID api.ID
 	// Siblings are the IDs of the user's other devices.
@@ -71,6 +74,11 @@ func Seed(directory string, content SeedProfile, options profile.Options) (*Clie
 		}
 		if err := c.Records.InitializeAccount(tx, mailboxes, content.RecordRelays, content.Version, content.Flagged...); err != nil {
 			return err
+		}
+		for domain, partners := range content.Partners {
+			if err := automove.RecordInfo(tx, domain, api.Info{PartnerRelays: partners}, c.Clock.Now()); err != nil {
+				return err
+			}
 		}
 		return c.Devices.SeedSiblings(tx, content.Siblings)
 	})

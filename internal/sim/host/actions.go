@@ -61,6 +61,9 @@ func (d *device) recordChangeRequest(change population.Change) {
 
 // performChange returns once a relay has queued the announcement.
 func (d *device) performChange(ctx context.Context, change population.Change) error {
+	if change.Action == scenario.ActionAutomatic {
+		return d.observeAutomaticMove(ctx)
+	}
 	requestedAt, plannedRelay := d.host.GetElapsed(), change.Relay
 	d.recordChangeRequest(change)
 	var result client.ChangeResult

@@ -52,7 +52,7 @@ func (h *Host) newDevice(id DeviceID, inspectsMail bool, openClient func(DeviceI
 	recorder.AnnotateChat = d.annotateChat
 	timers := h.settings.Scenario.Timers
 	d.client, err = openClient(id, client.Options{
-		AutoMove:          client.AutoMoveOptions{IsDisabled: true},
+		AutoMove:          h.getAutoMoveOptions(),
 		Network:           h.getNetwork(id.User),
 		Clock:             h.deviceClock,
 		Logger:            d.logger,

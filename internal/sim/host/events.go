@@ -87,7 +87,7 @@ func findAddress(addresses []address.Address, relay int) (found address.Address,
 func isListOnRelays(addresses []address.Address, relays []int) bool {
 	return len(addresses) == len(relays) && !slices.ContainsFunc(relays, func(relay int) bool {
 		_, exists := findAddress(addresses, relay)
-		return !exists
+		return !exists && relay != population.AnyRelay
 	})
 }
 

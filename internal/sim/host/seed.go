@@ -111,6 +111,7 @@ func (h *Host) seedProfile(id DeviceID) error {
 	profile := engine.SeedProfile{
 		Identity: identity, Version: population.InitialVersion,
 		DeviceID: formatDeviceID(id.Device), RecordRelays: h.users.ListRecordRelays(user), Flagged: h.users.GetInitialList(user).Addresses,
+		Partners: h.listPartners(user),
 	}
 	for device := range h.users.GetDeviceCount(user) {
 		if device != id.Device {

@@ -75,6 +75,9 @@ func (p *Population) ListChanges(user int) []Change {
 		if !slices.Contains(relays, wave.Relay) {
 			continue
 		}
+		if wave.Automatic != nil {
+			return p.listAutomaticChanges(user, wave, relays)
+		}
 		random := p.source.newGenerator(purposeWave, user, waveIndex)
 		if random.Float64() >= wave.Share {
 			continue

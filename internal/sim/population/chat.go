@@ -109,6 +109,10 @@ func (p *Population) appendBackgroundMessages(messages []Message, sender, recipi
 			return messages
 		}
 		at := chat.Start.Duration + time.Duration(seconds*float64(time.Second))
+		if end := p.scenario.SkipCalendarJumps(at); end > at {
+			seconds = (end - chat.Start.Duration).Seconds()
+			continue
+		}
 		device := int(p.source.drawUniform(purposeChatDevice, sender, sequence+recipient) * float64(p.GetDeviceCount(sender)))
 		messages = append(messages, Message{At: at, Sender: sender, Recipient: recipient, Sequence: sequence, Device: device})
 	}

@@ -17,7 +17,7 @@ func (p *Population) GetDeviceCount(user int) int {
 // and false if it never does before the audit.
 func (p *Population) GetReturnTime(user int) (time.Duration, bool) {
 	returns := p.scenario.Returns
-	if p.source.drawUniform(purposeReturn, user, 0) >= returns.Share || p.IsOnline(user) {
+	if p.source.drawUniform(purposeReturn, user, 0) >= returns.Share || p.IsOnline(user) || p.IsLate(user) {
 		return 0, false
 	}
 	return returns.Start.Duration + time.Duration(p.source.drawUniform(purposeReturn, user, 1)*float64(returns.Duration.Duration)), true

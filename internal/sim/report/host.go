@@ -212,6 +212,8 @@ type Host struct {
 	IsResumed bool `json:"is_resumed,omitempty"`
 	// LostHosts stopped answering during the run.
 	LostHosts []int `json:"lost_hosts,omitempty"`
+	// AutomaticMoves is nil without an automatic wave.
+	AutomaticMoves *AutomaticMoves `json:"automatic_moves,omitempty"`
 	// Timeline may be nil.
 	Timeline *timeline.Timeline `json:"timeline,omitempty"`
 	// Errors lists what kept the host from running the scenario as written.

@@ -117,7 +117,7 @@ func (r *Report) buildMainTables() []table {
 	costs.addRow("stored bytes per delivery", r.StoredBytesPerDelivery)
 	costs.addRow("peak memory of the largest relay", fmt.Sprintf("%d MiB", r.RelayPeakMemoryBytes>>20))
 	return slices.DeleteFunc([]table{
-		latencies, costs, r.buildPhaseTable(slices.Sorted(maps.Keys(r.Operations))),
+		r.AutomaticMoves.buildTable(), latencies, costs, r.buildPhaseTable(slices.Sorted(maps.Keys(r.Operations))),
 	}, func(section table) bool { return len(section.Rows) == 0 })
 }
 
@@ -132,6 +132,9 @@ func (r *Report) buildNodeTable() table {
 // listProblems returns the host errors and the examples of violations.
 func (r *Report) listProblems() []string {
 	problems := slices.Clone(r.Errors)
+	if r.AutomaticMoves != nil {
+		problems = append(problems, r.AutomaticMoves.Examples...)
+	}
 	for _, promise := range r.Promises.List() {
 		for _, example := range promise.Examples {
 			problems = append(problems, promise.Name+": "+example)

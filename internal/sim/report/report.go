@@ -84,6 +84,9 @@ type Report struct {
 	// RecordReads summarizes Timeline.RecordReads.
 	RecordReads timeline.RecordReadSummary `json:"record_reads"`
 
+	// AutomaticMoves is nil without an automatic wave.
+	AutomaticMoves *AutomaticMoves `json:"automatic_moves,omitempty"`
+
 	Timeline timeline.Timeline `json:"timeline"`
 
 	// RecipientOrder and ChunkMembership test uploads against the contacts' activity.
@@ -178,6 +181,7 @@ func Merge(directories ...string) (*Report, error) {
 				firedCounts[index] += count
 			}
 			total.Merge(host.Check)
+			report.addAutomaticMoves(host.AutomaticMoves)
 			for _, index := range host.LostHosts {
 				isLost[index] = true
 			}
@@ -273,6 +277,7 @@ func (r *Report) Err() error {
 			problems = append(problems, fmt.Sprintf("violations of %s: %d", promise.Name, promise.Violations))
 		}
 	}
+	problems = append(problems, r.AutomaticMoves.listFailures()...)
 	if unfired := r.describeUnfiredFaults(false); problems == nil && unfired != "" {
 		return errors.New("these faults never took effect: " + unfired)
 	} else if problems == nil {

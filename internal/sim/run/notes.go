@@ -17,6 +17,9 @@ func listNotes(settings *scenario.Scenario) []string {
 	if hold := settings.Timers.Hold; hold.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("The hold of announcements was set to %v.", hold))
 	}
+	if wave := settings.FindAutomaticWave(); wave != nil && wave.Duration.Duration > 0 {
+		notes = append(notes, fmt.Sprintf("The clients spread their automatic moves over %v.", wave.Duration))
+	}
 	if settings.NeedsMachine() {
 		notes = append(notes, "A process that a disk or clock fault can hit runs on a simulated disk, which skips the fsync system call.")
 	}

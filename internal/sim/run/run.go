@@ -228,7 +228,7 @@ func (r *runner) execute(ctx context.Context) error {
 	}
 	r.result.FiredCounts = r.faults.ListFiredCounts()
 	r.progress.enterPhase(PhaseCheck)
-	if err := r.checkHistory(ctx); err != nil {
+	if err := errors.Join(r.checkHistory(ctx), r.judgeAutomaticMoves()); err != nil {
 		return err
 	}
 	counters, actual := r.result.Check.Counters, r.progress.getActual()
@@ -330,14 +330,16 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 		return err
 	}
 	options := localnet.Options{
-		Directory:  filepath.Join(r.settings.Directory, "network"),
-		Executable: r.options.Executable,
-		Cluster:    localnet.Cluster{Hosts: r.options.Hosts, Index: r.options.HostIndex, ShareJoinFiles: r.shareJoinFiles},
-		IsResumed:  r.options.IsResumed,
-		Regions:    r.describeRegions(),
-		Authority:  authority,
-		DKIMKeyPEM: seed.DKIMKeyPEM,
+		Directory:   filepath.Join(r.settings.Directory, "network"),
+		Executable:  r.options.Executable,
+		Cluster:     localnet.Cluster{Hosts: r.options.Hosts, Index: r.options.HostIndex, ShareJoinFiles: r.shareJoinFiles},
+		HasPartners: r.settings.Scenario.Relays.HasPartners,
+		IsResumed:   r.options.IsResumed,
+		Regions:     r.describeRegions(),
+		Authority:   authority,
+		DKIMKeyPEM:  seed.DKIMKeyPEM,
 		Configure: func(config *server.Config) {
+			r.limitCapacity(config)
 			limits, relays := &config.Limits, r.settings.Scenario.Relays
 			limits.ExemptNetworks = []netip.Prefix{}
 			limits.ChatQuotaBytes, limits.UpdateQuotaBytes = cmp.Or(relays.ChatQuotaBytes, limits.ChatQuotaBytes), cmp.Or(relays.UpdateQuotaBytes, limits.UpdateQuotaBytes)

@@ -34,6 +34,9 @@ func (r *runner) chooseStart(ctx context.Context) (err error) {
 	if err := r.waitForPeers(ctx); err != nil {
 		return err
 	}
+	if err := r.readAdvertisedCapacities(ctx); err != nil {
+		return err
+	}
 	onlineCount, _ := r.countDevices()
 	delay := baseConnectTime + time.Duration(onlineCount)*connectTimePerDevice
 	if !r.options.StartAt.IsZero() {

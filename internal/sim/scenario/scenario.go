@@ -51,6 +51,8 @@ type Relays struct {
 	FirstShare float64 `toml:"first_share"`
 	// Replicated lists the relays that run as three nodes.
 	Replicated []int `toml:"replicated"`
+	// HasPartners makes the relays partners of each other.
+	HasPartners bool `toml:"partners"`
 	// ChatQuotaBytes and UpdateQuotaBytes, if positive, replace the default quotas of a mailbox.
 	ChatQuotaBytes   int64 `toml:"chat_quota_bytes"`
 	UpdateQuotaBytes int64 `toml:"update_quota_bytes"`
@@ -167,6 +169,8 @@ type Wave struct {
 	// Bursts are the sequences of changes that a user picks from. The default
 	// is a single move.
 	Bursts []Burst `toml:"bursts"`
+	// Automatic, unless nil, replaces Bursts.
+	Automatic *Automatic `toml:"automatic,omitempty"`
 }
 
 // Burst is one user's sequence of changes within a wave.
@@ -284,6 +288,9 @@ func (d Duration) MarshalText() ([]byte, error) {
 
 // GetEnd returns an upper bound on the time of the wave's last change.
 func (w Wave) GetEnd() time.Duration {
+	if w.Automatic != nil {
+		return w.Automatic.getEnd()
+	}
 	var longest time.Duration
 	for _, burst := range w.Bursts {
 		longest = max(longest, burst.Steps[len(burst.Steps)-1].At.Duration)

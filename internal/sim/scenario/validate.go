@@ -187,6 +187,7 @@ func (s *Scenario) validateWave(v *validator, index int) {
 		requireRange(v, "an entry of "+key+".popular_relays", relay, 1, s.Relays.Count)
 		v.require(relay != wave.Relay, "%s.popular_relays contains the wave's own relay %d", key, relay)
 	}
+	s.validateAutomatic(v, wave, key)
 	for burstIndex, burst := range wave.Bursts {
 		validateBurst(v, fmt.Sprintf("%s.bursts[%d]", key, burstIndex), burst)
 	}
