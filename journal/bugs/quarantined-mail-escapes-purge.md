@@ -10,4 +10,8 @@
 
 **Cost.** One more commit per purge. Its count omits these recipients, and their sender hears of the refusal only once the entry is readable.
 
-**Open.** Another tester (a model) showed that recipients who had the message before its quarantine are refused too, so the sender gets a false failure notification. The quarantine does not keep which sections were confirmed. That needs a new row, and was not attempted; dropping the notification would hide real refusals. `TestKnownIssuePurgeRefusesQuarantinedMailThatWasDelivered` shows it.
+**A second bug.** Another tester (a model) showed that recipients who had the message before its quarantine were refused too, so the sender got a false failure notification.
+Dropping the notification would hide real refusals, and a query needs a delivery ID, which the senders who rely on notifications lack. The stored cursors and the destination's mark
+have the answer, until later mail passes the entry. So the quarantine copies the cursors, and while it has an entry, each stream reads and records its mark before it sends, as does a purge.
+That costs one empty batch and one commit per stream and start. Mail whose confirmation a crash has lost still counts as undelivered if its destination never answers again.
+The test is `TestPurgeRefusesOnlyThoseWhomQuarantinedMailHadNotReached`.

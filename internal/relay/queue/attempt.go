@@ -97,6 +97,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if s.needsProbe, s.needsPing = s.needsProbe && isPurged, false; isBlocked {
 		q.markDownWithResults(d, reasonBlocked, a.startedAt)
 	}
+	needsMark := q.quarantinedCount > 0 && !s.hasRecordedMark && a.domain != q.options.Domain
 	q.mutex.Unlock()
 	switch {
 	case recovered != nil:
@@ -107,6 +108,11 @@ func (a *attempt) run(ctx context.Context) error {
 		return a.refuseThrough(ctx, refuseThrough, envelope.NewResult(554, reasonPurged))
 	case needsProbe && a.domain != q.options.Domain:
 		return a.send(ctx, nil)
+	case needsMark:
+		if err := q.recordRemoteMark(ctx, a.domain, s.kind); err != nil {
+			return err
+		}
+		s.hasRecordedMark = true
 	}
 	if err := a.takeSections(ctx, math.MaxUint64); err != nil {
 		return err

@@ -105,6 +105,8 @@ type stream struct {
 
 	// Only the running attempt uses the rest.
 
+	// hasRecordedMark is true once recordRemoteMark has succeeded.
+	hasRecordedMark bool
 	// batchLimit, unless zero, bounds the messages of a batch. singleFailureCount counts
 	// the failed batches that had only the first pending message.
 	batchLimit, singleFailureCount int

@@ -23,6 +23,7 @@ func buildQuarantineKey(sequence uint64) store.Key {
 func (q *Queue) quarantineLogRow(tx *store.Tx, e *entry) error {
 	sequence := e.item.sequence
 	tx.OnCommit(func() { q.quarantinedCount++ })
+	q.recordStoredCursors(tx, sequence)
 	value, _, err := tx.Get(buildLogKey(sequence))
 	tx.Set(buildQuarantineKey(sequence), slices.Clone(value))
 	tx.Delete(buildLogKey(sequence))
@@ -81,11 +82,15 @@ func (q *Queue) retryQuarantined(ctx context.Context, sequence uint64) error {
 		purgedDomains, err := takePurgedDomains(tx, sequence)
 		if err == nil && readErr == nil {
 			e.terms.IsTracked = false // Its receipt is gone.
-			err = q.refuseSections(tx, e, purgedDomains)
+			// A drain has yet to hear of the result, and sends again after a refusal.
+			if e.terms.Origin.Kind == KindSubmission {
+				err = dropSettledSections(tx, e, sequence, purgedDomains)
+			}
+			err = errors.Join(err, q.refuseSections(tx, e, purgedDomains))
 		} else if err == nil && e.terms.Origin.Kind == KindDrain { // A submitter asks by ID instead.
 			err = q.reportOutcomes(tx, e, envelope.Envelope{Recipients: []address.Address{""}}, []envelope.Result{NewDamageResult(store.ErrBlobLost)}, deferralNone)
 		}
-		if err != nil {
+		if err := errors.Join(err, deleteProgress(tx, sequence)); err != nil {
 			return err
 		} else if readErr != nil || len(e.sections) == 0 {
 			return errors.Join(releaseBlob(tx, blob), e.releaseBody(tx))
@@ -99,12 +104,23 @@ func (q *Queue) retryQuarantined(ctx context.Context, sequence uint64) error {
 	})
 }
 
+// purgeProbeTimeout is in real time.
+const purgeProbeTimeout = 5 * time.Second
+
 func buildPurgePrefix(sequence uint64) store.Key {
 	return store.NewKey(tableQuarantinePurges).AppendUint64(sequence)
 }
 
 // purgeQuarantined notes domain for each quarantined entry, whose recipients are unknown.
 func (q *Queue) purgeQuarantined(ctx context.Context, domain string) error {
+	q.mutex.Lock()
+	needsMarks := q.quarantinedCount > 0 && domain != q.options.Domain
+	q.mutex.Unlock()
+	markCtx, cancel := context.WithTimeout(ctx, purgeProbeTimeout)
+	defer cancel()
+	for kind := Stream(0); needsMarks && kind < StreamCount; kind++ {
+		needsMarks = q.recordRemoteMark(markCtx, domain, kind) == nil // Without an answer, the mail counts as undelivered.
+	}
 	return q.options.Store.Update(ctx, func(tx *store.Tx) error {
 		sequences, err := listQuarantined(tx)
 		for _, sequence := range sequences {

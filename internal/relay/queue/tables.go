@@ -52,6 +52,8 @@ const (
 	tableDeliveries
 	// tableUpdateOwners has an UpdateOwner by FormatPayloadDigest.
 	tableUpdateOwners
+	// tableQuarantineProgress says, by the sequence of a row of tableQuarantine, domain and stream, whether that had settled it.
+	tableQuarantineProgress
 )
 
 // entryVersion is that of entries and receipts, streamVersion that of a streamRow, and rowVersion

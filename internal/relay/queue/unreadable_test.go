@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -150,44 +149,65 @@ func TestAbandonedForwardIsRefused(t *testing.T) {
 	})
 }
 
-// purgeDeliveredQuarantinedMail purges the domain of alice, who already has the quarantined message.
-func purgeDeliveredQuarantinedMail(t *testing.T, f *fixture) {
-	f.useRemote(two, func(r *remote) { r.isSilent = true })
-	message := buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice, carol)
-	message.DeliveryIDs = []api.DeliveryID{buildID("unreadable"), buildID("unreadable")}
-	_, err := f.tryAppend(message, Terms{Owner: sender, Origin: Origin{KindSubmission, []byte("unreadable")}})
-	f.requireNoError(err)
-	time.Sleep(time.Second)
-	f.requireCopies("unreadable", 1, alice)
-	f.disk = f.copyDisk() // A power loss, before the attempt for carol ends.
-	options, repair := f.reopenWithUnreadableSegments()
-	options.DropsUnreadable = true
-	_, err = New(t.Context(), options)
-	f.requireNoError(err)
-	f.startQueue()
-	if count := f.countRows(tableQuarantine); count != 1 {
-		t.Fatalf("the quarantine has %d rows, expected 1", count)
+// The attempt for carol never ends, so the entry is in the log at the power loss.
+func TestPurgeRefusesOnlyThoseWhomQuarantinedMailHadNotReached(t *testing.T) {
+	for name, test := range map[string]struct {
+		// uptime passes before the power loss. The cursor for alice is saved within 30 s.
+		uptime                           time.Duration
+		isDelivered, isSilent, sendsMore bool
+	}{
+		"mark":                     {uptime: time.Second, isDelivered: true},
+		"mark and later mail":      {uptime: time.Second, isDelivered: true, sendsMore: true},
+		"cursor of a silent relay": {uptime: 3 * time.Second, isDelivered: true, isSilent: true},
+		"only later mail":          {sendsMore: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(t *testing.T, f *fixture) {
+				if f.useRemote(two, func(r *remote) { r.isSilent = true }); !test.isDelivered {
+					f.stop()
+				}
+				message := buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice, carol)
+				message.DeliveryIDs = []api.DeliveryID{buildID("unreadable"), buildID("unreadable")}
+				_, err := f.tryAppend(message, Terms{Owner: sender, Origin: Origin{KindSubmission, []byte("unreadable")}})
+				f.requireNoError(err)
+				if time.Sleep(test.uptime); test.isSilent {
+					f.requireNoError(f.store.Update(t.Context(), func(*store.Tx) error { return nil })) // It carries the checkpoint.
+				}
+				f.disk = f.copyDisk()
+				options, repair := f.reopenWithUnreadableSegments()
+				options.DropsUnreadable = true
+				_, err = New(t.Context(), options)
+				f.requireNoError(err)
+				f.useRemote(one, func(r *remote) { r.isSilent = test.isSilent })
+				f.startQueue()
+				if count := f.countRows(tableQuarantine); count != 1 {
+					t.Fatalf("the quarantine has %d rows, expected 1", count)
+				}
+				f.requireState("unreadable", carol, DeliveryState{})
+				if test.sendsMore {
+					_, err = f.tryAppend(buildMessage(envelope.Chat, "later", 100, alice), Terms{})
+					f.requireNoError(err)
+					time.Sleep(time.Minute)
+					f.requireCopies("later", 1, alice)
+				}
+				_, err = f.queue.Purge(t.Context(), one)
+				f.requireNoError(err)
+				repair()
+				time.Sleep(time.Hour)
+				copyCount, state := 1, DeliveryState{} // The destination answers a query.
+				if !test.isDelivered {
+					copyCount, state = 0, DeliveryState{Failure: envelope.NewResult(554, reasonPurged)}
+				}
+				f.requireCopies("unreadable", copyCount, alice)
+				f.requireState("unreadable", alice, state)
+				f.requireState("unreadable", carol, DeliveryState{IsQueued: true})
+				if outcomes := f.formatOutcomes("unreadable", alice); strings.Contains(outcomes, "refused") == test.isDelivered {
+					t.Errorf("the outcomes are %s, expected a refusal: %t", outcomes, !test.isDelivered)
+				}
+				if count := f.countRows(tableQuarantine, tableQuarantinePurges, tableQuarantineProgress); count > 0 {
+					t.Errorf("the quarantine still has %d rows", count)
+				}
+			})
+		})
 	}
-	f.requireState("unreadable", carol, DeliveryState{})
-	_, err = f.queue.Purge(t.Context(), one)
-	f.requireNoError(err)
-	repair()
-	time.Sleep(time.Hour)
-}
-
-// The queue cannot tell that, so it must leave the answer to the destination.
-func TestPurgedQuarantinedMailThatWasDeliveredIsNotReportedAsQueued(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		purgeDeliveredQuarantinedMail(t, f)
-		f.requireState("unreadable", alice, DeliveryState{Failure: envelope.NewResult(554, reasonPurged)})
-		f.requireState("unreadable", carol, DeliveryState{IsQueued: true})
-	})
-}
-
-func TestKnownIssuePurgeRefusesQuarantinedMailThatWasDelivered(t *testing.T) {
-	runFixture(t, func(t *testing.T, f *fixture) {
-		purgeDeliveredQuarantinedMail(t, f)
-		outcomes := f.formatOutcomes("unreadable", alice)
-		knownissue.ExpectFailure(t, !strings.Contains(outcomes, "refused"), "the outcomes of a delivered message are %s, expected no refusal", outcomes)
-	})
 }
