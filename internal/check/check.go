@@ -248,6 +248,7 @@ func (c *Checker) Finish() *Summary {
 		c.checkForwarding(current)
 		c.checkLateFetches(current)
 		c.checkOwnLists(current)
+		c.checkAutomaticChanges(current)
 		c.checkStatus(current)
 		c.checkChunks(current)
 		c.checkShuffle(current)

@@ -89,7 +89,7 @@ func (c *Checker) checkOwnLists(owner *user) {
 		since := interval{expected.at, forever}
 		switch {
 		case c.hasLostRelay(slices.Concat(owner.relays, owner.recordRelays)):
-		case current.isolation != nil:
+		case current.isolation.contain(c.end):
 			c.summary.Exemptions["own_list_missing_"+string(causeDeviceIsolated)]++
 		case expected.origin.findLoss(expected.at) != forever && c.faults.hasAnyLoss(owner.recordRelays, since) && c.faults.hasAnyLoss(owner.relays, since):
 			c.summary.Exemptions["own_list_missing_"+string(causeAllCopiesLost)]++

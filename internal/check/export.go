@@ -40,7 +40,7 @@ func (e *Exporter) Add(event history.Event) {
 		history.ChangeRequested, history.ChangeProposed, history.ChangeSaved, history.ChangeQueued, history.ChangeOmitted,
 		history.OwnListSeen, history.RecordRelaysSeen, history.AccountAudited:
 		e.presence[event.User] = append(e.presence[event.User], event)
-		e.isSender[event.User] = e.isSender[event.User] || event.Kind == history.ChangeRequested
+		e.isSender[event.User] = e.isSender[event.User] || event.Kind == history.ChangeRequested || isAutomatic(event)
 	case history.ChatSent, history.ChatSubmitted, history.ContactUpdated:
 		host := e.findHost(event.Peer)
 		e.addressed[host] = history.Encode(e.addressed[host], event)

@@ -28,6 +28,8 @@ type user struct {
 	failedDestinations []relay
 	// proposals are the lists of the ChangeProposed events.
 	proposals []*ownList
+	// automaticEvents are the proposals and saves of automatic moves.
+	automaticEvents []history.Event
 	// firstCopies has the updates that the original contacts got, by version.
 	firstCopies map[uint32][]firstCopy
 
@@ -155,6 +157,9 @@ func (d *device) addPresence(event history.Event) {
 }
 
 func (d *device) addAccountEvent(event history.Event) {
+	if isAutomatic(event) {
+		d.owner.automaticEvents = append(d.owner.automaticEvents, event)
+	}
 	if event.Kind == history.ChangeProposed {
 		proposal := newOwnList(strings.Split(event.Text, ","))
 		proposal.signedList, proposal.isRequested, proposal.requestedAt = makeSignedList(event), true, event.At
@@ -263,15 +268,36 @@ func (c *Checker) resolveUser(owner *user) {
 	owner.relays, owner.recordRelays = removeDuplicates(owner.relays), removeDuplicates(owner.recordRelays)
 	owner.burstCount = c.countBursts(owner)
 	for _, current := range owner.devices {
-		current.isolation = c.findIsolation(current)
+		current.isolation = c.listIsolations(current)
 	}
 }
 
-// findIsolation returns since when a device that has missed a sibling's change can no longer learn of it.
-func (c *Checker) findIsolation(target *device) intervals {
+// listIsolations returns when a device that has missed a sibling's change cannot learn of it. Only its
+// own automatic move gives it a relay again.
+func (c *Checker) listIsolations(target *device) (isolations intervals) {
+	for _, move := range target.owner.automaticEvents {
+		if move.Device != target.index || move.Kind != history.ChangeProposed {
+			continue
+		}
+		var version uint32
+		for _, event := range target.accountEvents {
+			if event.List != 0 && event.At < move.At {
+				version = event.Version
+			}
+		}
+		isolations = append(isolations, c.findIsolation(target, version, move.At)...)
+	}
+	if target.isAudited() {
+		isolations = append(isolations, c.findIsolation(target, target.audited.version, forever)...)
+	}
+	return isolations.merge()
+}
+
+// findIsolation is listIsolations for a device that has the list of version until end.
+func (c *Checker) findIsolation(target *device, version uint32, end time.Duration) intervals {
 	owner := target.owner
-	known := owner.findList(target.audited.version)
-	if !target.isAudited() || known == owner.getFinalList() {
+	known := owner.findList(version)
+	if known == owner.getFinalList() || owner.lists[slices.Index(owner.lists, known)+1].at >= end {
 		return nil
 	}
 	start, sources := -forever, slices.Concat(known.relays, owner.listKnownRecordRelays(known))
@@ -287,10 +313,10 @@ func (c *Checker) findIsolation(target *device) intervals {
 	for _, loss := range target.losses {
 		since = max(since, loss.end)
 	}
-	if since < start && c.findSessionEnd([]*device{target}, sources, since) < start {
+	if start >= end || since < start && c.findSessionEnd([]*device{target}, sources, since) < start {
 		return nil
 	}
-	return intervals{{start, forever}}
+	return intervals{{start, end}}
 }
 
 func removeDuplicates[Value cmp.Ordered](values []Value) []Value {
@@ -330,7 +356,7 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 		}
 		list := newOwnList(strings.Split(event.Text, ","))
 		list.signedList, list.origin, list.call = makeSignedList(event), source, interval{forever, forever}
-		if list.earliest = event.At; request.Kind != 0 && event.Version > request.Version {
+		if list.earliest = event.At; request.Kind != 0 && event.Version > request.Version && !isAutomatic(event) {
 			if list.flags, list.isRequested, list.requestedAt = request.Flags, true, request.At; event.Kind != history.ChangeSaved {
 				list.earliest = request.At
 			}
@@ -351,7 +377,7 @@ func (c *Checker) collectLists(lists []*ownList, source *device) []*ownList {
 // change was saved between its request and its event, so the result is the greater
 // of the counts for those two times. A call that a crash has interrupted counts too.
 func (c *Checker) countBursts(owner *user) (count int) {
-	var starts, ends []time.Duration
+	starts, ends := owner.listAutomaticChanges()
 	var releases intervals
 	for _, current := range owner.devices {
 		for index, event := range current.accountEvents {
@@ -360,7 +386,7 @@ func (c *Checker) countBursts(owner *user) (count int) {
 			}
 			later := current.accountEvents[index+1:]
 			next := slices.IndexFunc(later, func(other history.Event) bool {
-				return other.Kind == history.ChangeRequested || other.Kind == history.ChangeSaved || other.Kind == history.ChangeOmitted
+				return other.Kind == history.ChangeRequested || other.Kind == history.ChangeSaved && !isAutomatic(other) || other.Kind == history.ChangeOmitted
 			})
 			if next >= 0 && later[next].Kind == history.ChangeOmitted {
 				if event.Flags&history.Immediate != 0 {

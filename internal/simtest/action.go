@@ -47,7 +47,11 @@ func (d *device) callClient(run *deviceRun, step schedule.Line) (isUnfinished bo
 	case "send":
 		return d.sendMessage(run, step)
 	case "sync":
-		return false, run.client.Sync(run.ctx)
+		replacedCount := d.replacedCount.Load()
+		if err = run.client.Sync(run.ctx); err == nil && d.replacedCount.Load() > replacedCount {
+			return d.readStatus(run) // It makes the updates owed without a device.
+		}
+		return false, err
 	case "status":
 		return d.readStatus(run)
 	}

@@ -100,8 +100,14 @@ func (d *device) recordEvent(event client.Event) {
 	switch event := event.(type) {
 	case client.ChangeSaved:
 		d.account.hasChanged.Store(true)
-		d.saveCount.Add(1)
+		if event.Replaced == "" {
+			d.saveCount.Add(1)
+		} else {
+			d.replacedCount.Add(1)
+		}
 		w.trace.recordEvent("%s saved %v, version %d", d.name, event.Addresses, event.Version)
+	case client.AutoMovePlanned:
+		w.trace.recordEvent("%s plans %+v", d.name, event.Move)
 	case client.MessageDownloaded:
 		_, sender, _ := strings.Cut("\r\n"+string(event.Raw[:min(len(event.Raw), 4096)]), "\r\nFrom: ")
 		sender, _, _ = strings.Cut(sender, "\r\n")
@@ -292,6 +298,7 @@ func (w *World) judgeHistory() (result Result) {
 	w.mutex.Lock()
 	events := slices.Clone(w.events)
 	w.mutex.Unlock()
+	w.checkAutomaticMoves(events)
 	checker := check.New(newPlan(w, events), check.Options{
 		HasAllFetches: true, Origin: setupDuration, NameUser: func(user uint32) string { return w.accounts[user].name },
 		OnViolation: func(promise, description string) {

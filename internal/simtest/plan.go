@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/check"
@@ -130,7 +131,7 @@ func (p *plan) addDeclaration(declaration schedule.Line) {
 func (p *plan) ScanLocalUsers() iter.Seq[uint32] { return slices.Values(p.ListContacts(0)) }
 
 func (p *plan) GetInitialAddresses(user uint32) []string {
-	return []string{p.world.accounts[user].initialAddress.String()}
+	return strings.Split(history.FormatList(p.world.accounts[user].initialAddresses), ",")
 }
 
 func (p *plan) ListAnnouncers(recipient uint32) []uint32 { return p.ListContacts(recipient) }

@@ -55,6 +55,8 @@ type ChangeSaved struct {
 	// Addresses and Version are the relay list after the change.
 	Addresses []address.Address
 	Version   uint32
+	// Replaced is the removed address if the change is an automatic move, and otherwise empty.
+	Replaced address.Address
 }
 
 // IsEvent marks the type as an Event.
@@ -371,7 +373,7 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 		a.Progress.SetClockOffset(c.Records.AdjustOffsetForStep(offset, measured))
 		a.State.Merge(changed.State)
 		announce.ApplyCopies(a, copies, c.Records.GetCorrectedTime(a))
-		c.EmitOnCommit(tx, ChangeSaved{Addresses: slices.Clone(saved.Addresses), Version: saved.Version})
+		c.EmitOnCommit(tx, ChangeSaved{Addresses: slices.Clone(saved.Addresses), Version: saved.Version, Replaced: proposal.Replaced})
 		return nil
 	})
 	switch {

@@ -41,7 +41,8 @@ const (
 	// ChangeRequested: recorded before the call that changes the relay list, with
 	// the list as it is then. Flags (Immediate, NoForward, RetiresLocator).
 	ChangeRequested
-	// ChangeSaved: a change is in the durable outbox.
+	// ChangeSaved: a change is in the durable outbox. Mailbox (the address that an automatic
+	// move has replaced, also in ChangeProposed). No ChangeRequested precedes such a move.
 	ChangeSaved
 	// ChangeQueued: the call has said that the device may go offline. Version,
 	// Reference (the start of the call).

@@ -58,9 +58,9 @@ func NewListEvent(kind history.Kind, list cert.RelayList) history.Event {
 func (r *Recorder) HandleEvent(event client.Event) {
 	switch event := event.(type) {
 	case client.ChangeProposed:
-		r.Record(NewListEvent(history.ChangeProposed, cert.RelayList{Addresses: event.Addresses, Version: event.Version}))
+		r.recordChange(history.ChangeProposed, cert.RelayList{Addresses: event.Addresses, Version: event.Version}, event.Replaced)
 	case client.ChangeSaved:
-		r.Record(NewListEvent(history.ChangeSaved, cert.RelayList{Addresses: event.Addresses, Version: event.Version}))
+		r.recordChange(history.ChangeSaved, cert.RelayList{Addresses: event.Addresses, Version: event.Version}, event.Replaced)
 	case client.MessageDownloaded:
 		if fetched, isRecorded := r.InspectMail(Mail{event.Mailbox, event.UID, event.Raw, event.ArrivedAt}); isRecorded {
 			r.Record(fetched)
@@ -76,6 +76,14 @@ func (r *Recorder) HandleEvent(event client.Event) {
 	case client.MessageSynced:
 		r.recordChat(history.ChatStored, event.Message)
 	}
+}
+
+func (r *Recorder) recordChange(kind history.Kind, list cert.RelayList, replaced address.Address) {
+	event := NewListEvent(kind, list)
+	if replaced != "" {
+		event.Mailbox = history.Digest(replaced)
+	}
+	r.Record(event)
 }
 
 func (r *Recorder) recordContact(kind history.Kind, contact client.Contact) (isKnown bool) {

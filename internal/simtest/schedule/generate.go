@@ -78,7 +78,9 @@ func Generate(seed uint64, profile Profile, crashPoints []string) Schedule {
 	}
 	g.addUsers()
 	g.addChanges()
-	if (profile == ProfileCalm || profile == ProfileLong) && g.IntN(3) == 0 {
+	if hasAutomaticMoves(seed) {
+		g.addAutomaticMoves()
+	} else if (profile == ProfileCalm || profile == ProfileLong) && g.IntN(3) == 0 {
 		g.addShutdown()
 	}
 	if profile == ProfileLoss {
@@ -92,7 +94,7 @@ func Generate(seed uint64, profile Profile, crashPoints []string) Schedule {
 	if g.IntN(2) == 0 {
 		g.addLateFetch()
 	}
-	if profile == ProfileLoss && g.IntN(3) == 0 {
+	if profile == ProfileLoss && g.IntN(3) == 0 && !hasAutomaticMoves(seed) {
 		g.addLateLoss()
 	}
 	generated, err := Parse(g.text.String())

@@ -36,6 +36,7 @@ type soak struct {
 	firstSeed, seedCount     uint64
 	jobCount, shrinkLimit    int
 	profile, outputDirectory string
+	setting                  string
 	isQuiet                  bool
 	worker                   runner.Worker
 	crashPoints              []string
@@ -56,6 +57,7 @@ func main() {
 	flag.IntVar(&s.jobCount, "jobs", runtime.GOMAXPROCS(0), "number of simultaneous runs")
 	flag.IntVar(&s.shrinkLimit, "shrink", 3, "number of failures of each promise to shrink")
 	flag.StringVar(&s.profile, "profile", "", "calm, short, long, loss or replicated; by default the seed chooses")
+	flag.StringVar(&s.setting, "setting", "", "skip the seeds whose schedules lack this setting, such as auto_move")
 	flag.StringVar(&s.outputDirectory, "output", ".cache/soak", "directory for the failing schedules")
 	flag.BoolVar(&s.isQuiet, "quiet", false, "print only the violations of the given files")
 	flag.StringVar((*string)(&s.worker), "worker", "", "test binary of internal/simtest, built with the overlay, for a machine that cannot build it")
@@ -172,6 +174,9 @@ func (s *soak) runSeed(ctx context.Context, seed uint64) error {
 		profile = profiles[seed%uint64(len(profiles))]
 	}
 	input := schedule.Generate(seed, profile, s.crashPoints)
+	if s.setting != "" && !input.GetSettings().HasOption(s.setting) {
+		return nil
+	}
 	result, err := s.worker.Run(ctx, input.String(), nil)
 	if err != nil {
 		return err
@@ -208,7 +213,7 @@ func (s *soak) printTotals() {
 	for _, promise := range s.total.Promises.List() {
 		fmt.Printf("%-50s %8d checked, %d violations\n", promise.Name, promise.Checked, promise.Violations)
 	}
-	for _, name := range []string{check.CounterChatResends, check.CounterRepeatedCopies, check.CounterSecondPayloads} {
+	for _, name := range []string{check.CounterAutomaticMoves, check.CounterChatResends, check.CounterRepeatedCopies, check.CounterSecondPayloads} {
 		fmt.Printf("%-50s %8d\n", name, s.total.Counters[name])
 	}
 	for _, section := range []struct {
