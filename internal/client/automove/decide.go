@@ -132,12 +132,13 @@ func (input Input) decide(current address.Address) Decision {
 	isSilent := decision.IsFailing && !relay.HasAnswered && !relay.AskedAt.Before(connection.FailingSince)
 	var outageDueAt time.Time
 	cause := CauseOutage
-	if isSilent && relay.Outage != nil && relay.Outage.Duration > 0 {
-		outageDueAt = spread(relay.AskedAt.Add(input.Options.MinOutage-time.Duration(relay.Outage.Duration)), input.Options.UrgentSpread)
-		if date := relay.Outage.ClosingDate; !date.IsZero() {
-			if closedAt := spread(date, input.Options.UrgentSpread); closedAt.Before(outageDueAt) {
-				outageDueAt, cause = closedAt, CauseShutdown
-			}
+	if report := relay.Outage; isSilent && report != nil {
+		if report.Duration > 0 {
+			outageDueAt = spread(relay.AskedAt.Add(input.Options.MinOutage-time.Duration(report.Duration)), input.Options.UrgentSpread)
+		}
+		// Devices that have missed the notice return at different times, and need no spread.
+		if date := report.ClosingDate; relay.Notice == nil && !date.IsZero() && (outageDueAt.IsZero() || date.Before(outageDueAt)) {
+			outageDueAt, cause = date, CauseShutdown
 		}
 	}
 	if decision.IsFailing {

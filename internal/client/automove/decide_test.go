@@ -137,8 +137,8 @@ func TestDecideSelectsCauseTimeAndTargets(t *testing.T) {
 			cause: CauseOutage, earliest: -day, latest: -day + time.Hour, targets: []string{"third.test"},
 		},
 		"a partner knows the closing date": {
-			edits: edits{withSilence(0, &api.OutageReport{Duration: api.Duration(time.Hour), ClosingDate: testTime.Add(-day)})},
-			cause: CauseShutdown, earliest: -day, latest: -day + time.Hour, targets: []string{"partner.test"},
+			edits: edits{withSilence(0, &api.OutageReport{ClosingDate: testTime.Add(-time.Minute)})},
+			cause: CauseShutdown, earliest: -time.Minute, latest: -time.Minute, targets: []string{"partner.test"},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/move"
@@ -137,6 +138,12 @@ func (c *Client) changeList(ctx context.Context, onlyRelay string, save func(con
 	saved, err := save(ctx)
 	if err != nil {
 		return move.ChangeResult{}, err
+	}
+	if created, info := saved.GetSignUp(); created != "" {
+		// The relay may die before this device is online again.
+		c.LogFailure(ctx, "store the partner relays", c.Store.Update(ctx, func(tx *store.Tx) error {
+			return automove.RecordInfo(tx, created.Domain(), info, c.Clock.Now())
+		}))
 	}
 	err = c.reconcileChange(ctx, func() error { return saved.Announce(ctx) })
 	return c.confirmDrains(ctx, saved.GetResult(ctx, err)), nil

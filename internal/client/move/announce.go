@@ -75,6 +75,8 @@ type pass struct {
 	hasSaved     bool
 	created      address.Address
 	firstVersion uint32
+	// signUpInfo is the answer of the relay of created.
+	signUpInfo api.Info
 	// attachedSequence is that of the release record that went with the change, and attachedSkip its content.
 	attachedSequence uint64
 	attachedSkip     release.TagSet

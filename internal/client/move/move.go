@@ -153,6 +153,11 @@ func (c *Service) changeList(ctx context.Context, options Options, plan func(cur
 	return saved, nil
 }
 
+// GetSignUp returns the address that the change has created on a Vostok relay, or "", and that relay's answer.
+func (s *SavedChange) GetSignUp() (address.Address, api.Info) {
+	return s.pass.created, s.pass.signUpInfo
+}
+
 // Announce uploads the updates. After a failure, Sync or Run finishes the work.
 func (s *SavedChange) Announce(ctx context.Context) error {
 	defer s.unlock()
@@ -258,6 +263,7 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 			}
 			if err == nil && !isStock {
 				p.proxy.NoteSignUp(time.Since(start))
+				p.signUpInfo = info
 				p.created, candidates.Suggested, candidates.Own = login.Address, info.RecordRelays, []string{edit.addedDomain}
 			}
 			return info, err

@@ -29,7 +29,8 @@ func (g *generator) addAutomaticMoves() {
 		g.addStep(start, "notice %s in=40d suggest=%s", relay, target)
 		g.addStep(automaticJumpTime, "jump 49h")
 	default:
-		g.addLine("settings auto_move %s", pick(g, "", "partners"))
+		// A device that returns in the final phase may move up to an hour after the date.
+		g.addLine("settings auto_move final_phase=2h %s", pick(g, "", "partners"))
 		g.addStep(start, "notice %s in=2h suggest=%s", relay, target)
 		g.addStep(start+2*time.Hour, "close %s %s", relay, pick(g, "", "no_dns"))
 		getMoveTime = func() time.Duration { return start + 5*time.Minute + g.drawTime() }
