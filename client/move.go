@@ -56,9 +56,6 @@ type ChangeProposed = move.ChangeProposed
 // ChangeSaved is the event for a change of the relay list made on this device.
 type ChangeSaved = move.ChangeSaved
 
-// ErrNoSuggestion means that SuggestRelay has no relay to offer.
-var ErrNoSuggestion = engine.ErrNoSuggestion
-
 // ShutdownNotice says that one of the user's relays is going to close.
 type ShutdownNotice = engine.ShutdownNotice
 
@@ -105,14 +102,6 @@ func (c *Client) Move(ctx context.Context, relay string, options MoveOptions) (C
 	return c.device.Move(ctx, relay, options)
 }
 
-// LeaveClosingRelays replaces the addresses whose relays have announced a shutdown with one on a
-// relay that they suggest, and keeps the others. It picks that relay as SuggestRelay does, and
-// returns ErrNoSuggestion if there is none. If a device has already moved the account, it changes
-// nothing and returns ChangeStateUnchanged. Otherwise, errors and the result are as for Move.
-func (c *Client) LeaveClosingRelays(ctx context.Context, options MoveOptions) (ChangeResult, error) {
-	return c.device.LeaveClosingRelays(ctx, options)
-}
-
 // AddAddress adds a new address on relay to the relay list. Errors and the
 // result are as for Move.
 func (c *Client) AddAddress(ctx context.Context, relay string) (ChangeResult, error) {
@@ -148,14 +137,6 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (St
 // relays of the current addresses. It does not use the network.
 func (c *Client) ListShutdownNotices() ([]ShutdownNotice, error) {
 	return c.device.ListShutdownNotices()
-}
-
-// SuggestRelay picks one of the relays that the user's closing relays suggest.
-// The choice is random and in proportion to the accounts that each still takes,
-// so that the users of one relay spread out. A stock relay advertises no such
-// number, and is picked only if no other has room.
-func (c *Client) SuggestRelay(ctx context.Context) (string, error) {
-	return c.device.SuggestRelay(ctx)
 }
 
 // ListAddresses returns the user's current addresses, newest first. There is

@@ -51,6 +51,7 @@ var commandGroups = []struct {
 		newRestoreCommand,
 	}},
 	{"Changing relays:", []func(*application) *cobra.Command{
+		newRelaysCommand,
 		newMoveCommand,
 		newAddressCommand,
 		newStatusCommand,

@@ -25,25 +25,18 @@ arriving for 30 days. The new relay holds the updates for your contacts for 12
 minutes, in case you change your mind, and then delivers them whether or not
 this device is online.
 
-Without RELAY, replace only the addresses whose relays are closing, with one on
-a relay that they suggest. If another device has done so, nothing changes.`,
+Without RELAY, replace only the addresses whose relays are closing or down, with
+one on a suggestion or a partner of your relays. If there is none, list other
+relays and ask for one. If another device has already moved, nothing changes.`,
 		Example: "  vostok move other.example.net\n  vostok move other.example.net --now --wait\n  vostok move",
-		Args: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) == 1 && arguments[0] == "" {
-				// An unset shell variable must not select a suggested relay.
-				return addUsageHint(command, errors.New("RELAY is empty"))
-			}
-			return requireArguments()(command, arguments[min(len(arguments), 1):])
-		},
+		Args:    allowRelayArgument,
 		RunE: app.runChange(func(ctx context.Context, device *client.Client, relay string) (client.ChangeResult, error) {
 			var result client.ChangeResult
 			var err error
 			if relay != "" {
 				result, err = device.Move(ctx, relay, options)
-			} else if result, err = device.LeaveClosingRelays(ctx, options); errors.Is(err, client.ErrNoSuggestion) {
-				return result, addHint(err, "name the new relay: 'vostok move RELAY'")
-			} else if err == nil && result.State == client.ChangeStateUnchanged {
-				app.printWarning("your account has already moved, and none of its relays is closing; 'vostok move RELAY' moves it again")
+			} else {
+				result, err = app.replaceAddresses(ctx, device, options)
 			}
 			if err == nil && (options.NoForward || options.RetireLocator) {
 				err = app.warnOfSharedGroups(device)
@@ -59,6 +52,49 @@ a relay that they suggest. If another device has done so, nothing changes.`,
 	command.Flags().BoolVar(&options.RetireLocator, "retire-locator", false, "keep everyone who gets no update, such as blocked contacts, from looking up the new address")
 	command.Flags().BoolVar(&wait, "wait", false, "stay online and show the progress until every reachable contact has the update")
 	return command
+}
+
+// allowRelayArgument accepts an optional RELAY.
+func allowRelayArgument(command *cobra.Command, arguments []string) error {
+	if len(arguments) == 1 && arguments[0] == "" {
+		// An unset shell variable must not select a suggested relay.
+		return addUsageHint(command, errors.New("RELAY is empty"))
+	}
+	return requireArguments()(command, arguments[min(len(arguments), 1):])
+}
+
+// replaceAddresses is a move without RELAY.
+func (app *application) replaceAddresses(ctx context.Context, device *client.Client, options client.MoveOptions) (client.ChangeResult, error) {
+	result, err := device.ReplaceAddresses(ctx, "", options)
+	if err == nil && result.State == client.ChangeStateUnchanged {
+		app.printWarning("your account has already moved, and none of its relays is closing; 'vostok move RELAY' moves it again")
+	}
+	if !errors.Is(err, client.ErrNoSuggestion) {
+		return result, err
+	}
+	usage := "'vostok move RELAY'"
+	if addresses, _ := device.ListAddresses(); len(addresses) > 1 { // ReplaceAddresses has just read them.
+		usage = "'vostok address add RELAY' and 'vostok address remove ADDRESS' keep your other addresses"
+	}
+	relay, err := app.askForRelay(ctx, device, err, usage)
+	if err != nil {
+		return result, err
+	}
+	return device.ReplaceAddresses(ctx, relay, options)
+}
+
+// addAddress selects the relay if that is empty.
+func (app *application) addAddress(ctx context.Context, device *client.Client, relay string) (client.ChangeResult, error) {
+	if relay == "" {
+		result, err := device.AddSuggestedAddress(ctx)
+		if !errors.Is(err, client.ErrNoSuggestion) {
+			return result, err
+		}
+		if relay, err = app.askForRelay(ctx, device, err, "'vostok address add RELAY'"); err != nil {
+			return result, err
+		}
+	}
+	return device.AddAddress(ctx, relay)
 }
 
 // waitForMove shows the progress on stderr, and returns result with its final state.
@@ -79,13 +115,11 @@ func (app *application) waitForMove(ctx context.Context, device *client.Client, 
 func newAddressCommand(app *application) *cobra.Command {
 	return newParentCommand("address", "Add or remove one of your up to five addresses",
 		&cobra.Command{
-			Use:     "add RELAY",
-			Short:   "Add an address on a relay",
-			Example: "  vostok address add other.example.net",
-			Args:    requireArguments("RELAY"),
-			RunE: app.runChange(func(ctx context.Context, device *client.Client, relay string) (client.ChangeResult, error) {
-				return device.AddAddress(ctx, relay)
-			}),
+			Use:     "add [RELAY]",
+			Short:   "Add an address on RELAY, or else on a suggestion or a partner of your relays",
+			Example: "  vostok address add other.example.net\n  vostok address add",
+			Args:    allowRelayArgument,
+			RunE:    app.runChange(app.addAddress),
 		},
 		&cobra.Command{
 			Use:               "remove ADDRESS",

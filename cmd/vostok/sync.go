@@ -33,7 +33,7 @@ func newSyncCommand(app *application) *cobra.Command {
 					result.UpdatedContacts = len(updatedContacts)
 				}
 			}
-			if err := app.useProfile(countEvent, func(device *client.Client) error { return device.Sync(command.Context()) }); err != nil {
+			if err := app.useProfile(countEvent, func(device *client.Client) error { return syncWithAdvice(command.Context(), device) }); err != nil {
 				return err
 			}
 			return app.printResult(result, func(w io.Writer) {
@@ -41,6 +41,16 @@ func newSyncCommand(app *application) *cobra.Command {
 			})
 		},
 	}
+}
+
+// syncWithAdvice adds the user's next step to the failure of a relay.
+func syncWithAdvice(ctx context.Context, device *client.Client) error {
+	err := device.Sync(ctx)
+	// If the profile cannot be read, err says so.
+	if advice, _ := device.DescribeUnreachableRelay(); err != nil && advice != "" {
+		return addHint(err, "%s", advice)
+	}
+	return err
 }
 
 func newRunCommand(app *application) *cobra.Command {

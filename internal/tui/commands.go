@@ -204,13 +204,13 @@ func (s *Session) startMove(ctx context.Context, arguments []string) error {
 	s.startTask(ctx, func() (notice string, err error) {
 		var result client.ChangeResult
 		if len(relays) == 0 {
-			result, err = s.device.LeaveClosingRelays(ctx, options)
+			result, err = s.device.ReplaceAddresses(ctx, "", options)
 		} else {
 			result, err = s.device.Move(ctx, relays[0], options)
 		}
 		switch {
 		case errors.Is(err, client.ErrNoSuggestion):
-			return "Not moved; name a relay with /move RELAY, because " + err.Error(), nil
+			return "Not moved; name a relay with /move RELAY" + s.listOpenRelays(ctx) + ", because " + err.Error(), nil
 		case err != nil:
 			return "Not moved: " + err.Error(), nil
 		case result.State == client.ChangeStateUnchanged:
@@ -219,4 +219,20 @@ func (s *Session) startMove(ctx context.Context, arguments []string) error {
 		return strings.TrimSpace("Your address is " + result.Address.String() + ". " + result.Problem), nil
 	})
 	return nil
+}
+
+// listOpenRelays returns the first relays of the public list that accept accounts, in parentheses, or "".
+func (s *Session) listOpenRelays(ctx context.Context) string {
+	const maxCount = 5
+	relays, _ := s.device.ListRelays(ctx) // The notice is complete without them.
+	var domains []string
+	for _, relay := range relays {
+		if relay.Source == client.RelaySourcePublic && relay.FreeAccounts != nil && *relay.FreeAccounts > 0 && len(domains) < maxCount {
+			domains = append(domains, relay.Domain)
+		}
+	}
+	if domains == nil {
+		return ""
+	}
+	return " (the public list, which anybody can enter, has " + strings.Join(domains, ", ") + ")"
 }

@@ -177,7 +177,7 @@ func TestMoveShowsItsProgress(t *testing.T) {
 func TestShutdownNoticeIsShownUntilABareMove(t *testing.T) {
 	s := newTestTerminal(t, nil)
 	s.typeKeys("/move\r")
-	s.waitForScreen("name a relay with /move RELAY")
+	s.waitForScreen("name a relay with /move RELAY (the public list")
 	date := s.relays.Clock().Now().Add(40 * 24 * time.Hour)
 	_, err := s.relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: date, SuggestedRelays: []string{"relay2.test"}})
 	requireNoError(t, err)
@@ -190,6 +190,12 @@ func TestShutdownNoticeIsShownUntilABareMove(t *testing.T) {
 	if strings.Contains(s.lastWrite, "shuts down") {
 		t.Errorf("the screen still shows the notice: %s", s.lastWrite)
 	}
+}
+
+func TestDeadRelayIsShownWithWhatToDo(t *testing.T) {
+	s := newTestTerminal(t, nil)
+	s.relays.Stop(0)
+	s.waitForScreen("Type /move to replace the address on the unreachable relay")
 }
 
 func TestAutomaticMoveIsShownBeforeAndAfter(t *testing.T) {

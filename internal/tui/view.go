@@ -84,6 +84,9 @@ func (m *model) listWarnings() (warnings []string) {
 	if warnings = append(warnings, m.plannedMoves...); m.status.Problem != "" {
 		warnings = append(warnings, "Problem: "+m.status.Problem)
 	}
+	if slices.ContainsFunc(m.status.Relays, func(relay client.RelayStatus) bool { return relay.Problem != "" }) {
+		warnings = append(warnings, "Type /move to replace the address on the unreachable relay.")
+	}
 	return warnings
 }
 

@@ -19,6 +19,9 @@ import (
 // may be permanently down.
 var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
 
+// outageFailureCount reconnections outlast the restart of a relay.
+const outageFailureCount = 6
+
 var errOverdueDrain = errors.New("a drain should have ended while this device was offline")
 
 // follower does the work of Run on one mailbox: it stores mail as it arrives,
@@ -160,6 +163,15 @@ func (f *follower) followMailbox(ctx context.Context) {
 		// lost connection, and the first attempt to restore it.
 		if failureCount < 2 {
 			c.LogFailure(ctx, "fetch mail", fmt.Errorf("%s: %w", f.mailbox.Address.Domain(), err))
+		}
+		isOutage := failureCount == outageFailureCount
+		if !f.wasOnline.Load() {
+			isOutage = failureCount == 0
+		}
+		if isOutage && !f.isDraining.Load() && ctx.Err() == nil {
+			if advice, _ := c.DescribeUnreachableRelay(); advice != "" { // A profile that cannot be read is logged above.
+				c.Logger.Warn(advice)
+			}
 		}
 		if c.Clock.WaitUntil(ctx, c.Clock.Now().Add(f.getBackoff().Delay(failureCount)), f.reconnects) != nil {
 			return

@@ -116,6 +116,22 @@ func (c *Client) inspectRelay(ctx context.Context, mailbox store.Mailbox) (isMai
 	return isMailboxFull, nil
 }
 
+// DescribeUnreachableRelay is the method of package client.
+func (c *Client) DescribeUnreachableRelay() (string, error) {
+	addresses, addressErr := c.ListAddresses()
+	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+	var relays []RelayStatus
+	for _, relay := range facts.Relays {
+		if status := (RelayStatus{Address: relay.Address}); slices.Contains(addresses, relay.Address) {
+			if relay.IsFailing() {
+				status.FailingSince, status.Problem = relay.FailingSince, "the last attempt has failed"
+			}
+			relays = append(relays, status)
+		}
+	}
+	return describeRelayProblem(relays), errors.Join(addressErr, err)
+}
+
 // describeRelayProblem returns what the user can do about the worst of relays, or "".
 func describeRelayProblem(relays []RelayStatus) string {
 	isWorking := func(relay RelayStatus) bool { return relay.Problem == "" }
@@ -123,9 +139,9 @@ func describeRelayProblem(relays []RelayStatus) string {
 		if isWorking(relay) {
 			continue
 		}
-		advice := "'vostok move RELAY' gives you a new address and tells your contacts"
+		advice := "'vostok move' gives you a new address and tells your contacts; 'vostok relays' lists the choices for 'vostok move RELAY'"
 		if slices.ContainsFunc(relays, isWorking) {
-			advice = "'vostok address remove " + relay.Address.String() + "' keeps your other addresses"
+			advice = "'vostok move' replaces that address, or 'vostok address remove " + relay.Address.String() + "' keeps only your other addresses"
 		}
 		return fmt.Sprintf("your relay %s has been unreachable since %s or earlier; if it is permanently down, %s",
 			relay.Address.Domain(), relay.FailingSince.Local().Format("2006-01-02 15:04"), advice)

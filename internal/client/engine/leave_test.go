@@ -51,9 +51,9 @@ func TestStatusReportsNoProblemWithTheCompleteMoveOfASibling(t *testing.T) {
 			announceClosing(t, relays, 0, "relay3.test")
 			relays.WaitUntilSettled()
 			syncInTurn(phone, laptop)
-			result, err := phone.LeaveClosingRelays(t.Context(), move.Options{})
+			result, err := phone.ReplaceAddresses(t.Context(), "", move.Options{})
 			if err != nil || result.State != records.ChangeStateQueued {
-				t.Fatalf("LeaveClosingRelays = %+v, %v; expected a queued change", result, err)
+				t.Fatalf("ReplaceAddresses = %+v, %v; expected a queued change", result, err)
 			}
 			if hasReadRecord {
 				requireNoError(t, laptop.Moves.MergeAccountRecord(t.Context()))
@@ -70,8 +70,8 @@ func TestLeavingNamesTheRelayThatCannotBeAsked(t *testing.T) {
 	relays, alice, _ := startChat(t, 2)
 	announceClosing(t, relays, 0, "relay2.test")
 	relays.Stop(0)
-	if _, err := alice.LeaveClosingRelays(t.Context(), move.Options{}); !errors.Is(err, ErrNoSuggestion) || !strings.Contains(err.Error(), "relay1.test") {
-		t.Errorf("LeaveClosingRelays = %v, expected ErrNoSuggestion with the failure of relay1.test", err)
+	if _, err := alice.ReplaceAddresses(t.Context(), "", move.Options{}); !errors.Is(err, ErrNoSuggestion) || !strings.Contains(err.Error(), "relay1.test") {
+		t.Errorf("ReplaceAddresses = %v, expected ErrNoSuggestion with the failure of relay1.test", err)
 	}
 }
 
@@ -79,7 +79,7 @@ func TestLeavingKeepsTheMoveOfASibling(t *testing.T) {
 	t.Parallel()
 	for name, leave := range map[string]func(*testDevice) (move.ChangeResult, error){
 		"before the relay is picked": func(d *testDevice) (move.ChangeResult, error) {
-			return d.LeaveClosingRelays(t.Context(), move.Options{})
+			return d.ReplaceAddresses(t.Context(), "", move.Options{})
 		},
 		"after the relay is picked": func(d *testDevice) (move.ChangeResult, error) {
 			return d.changeList(t.Context(), "", func(ctx context.Context) (*move.SavedChange, error) {
@@ -109,12 +109,12 @@ func TestLeavingKeepsTheAddressesOnOtherRelays(t *testing.T) {
 				requireNoError(t, err)
 			}
 			announceClosing(t, relays, 0, test.suggested...)
-			if _, err := alice.LeaveClosingRelays(t.Context(), move.Options{RetireLocator: true}); err == nil {
+			if _, err := alice.ReplaceAddresses(t.Context(), "", move.Options{RetireLocator: true}); err == nil {
 				t.Error("the locator is retired, although it names an address that stays")
 			}
-			result, err := alice.LeaveClosingRelays(t.Context(), move.Options{})
+			result, err := alice.ReplaceAddresses(t.Context(), "", move.Options{})
 			if err != nil || !slices.Equal(listDomains(result.Addresses), test.expected) {
-				t.Errorf("LeaveClosingRelays = %+v, %v; expected addresses on %v", result, err, test.expected)
+				t.Errorf("ReplaceAddresses = %+v, %v; expected addresses on %v", result, err, test.expected)
 			}
 		})
 	}

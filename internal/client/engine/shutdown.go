@@ -62,7 +62,7 @@ func (c *Client) saveNotice(tx *store.Tx, mailbox profile.Address, shutdown *api
 	}
 	notices = slices.DeleteFunc(notices, func(stored ShutdownNotice) bool { return stored.Relay == mailbox.Domain() })
 	if shutdown != nil {
-		added := ShutdownNotice{mailbox.Domain(), shutdown.Date, appendDomains(nil, shutdown.SuggestedRelays)}
+		added := ShutdownNotice{mailbox.Domain(), shutdown.Date, automove.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions)}
 		notices = append(notices, added)
 		a, err := records.LoadAccount(tx)
 		if err != nil {
@@ -139,21 +139,11 @@ func (c *Client) correctNotice(tx *store.Tx, mailbox profile.Address, shutdown *
 	notices, err := profile.LoadJSONState[[]ShutdownNotice](tx, noticesStateName)
 	if err != nil || shutdown != nil && slices.ContainsFunc(notices, func(stored ShutdownNotice) bool {
 		return stored.Relay == mailbox.Domain() && stored.Date.Unix() == shutdown.Date.Unix() &&
-			slices.Equal(stored.SuggestedRelays, appendDomains(nil, shutdown.SuggestedRelays))
+			slices.Equal(stored.SuggestedRelays, automove.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions))
 	}) {
 		return err
 	}
 	return c.saveNotice(tx, mailbox, shutdown)
-}
-
-// appendDomains adds the valid ones of a relay's suggestions that domains lacks.
-func appendDomains(domains, suggested []string) []string {
-	for _, domain := range automove.ParseDomains(suggested, notice.MaxSuggestions) {
-		if !slices.Contains(domains, domain) {
-			domains = append(domains, domain)
-		}
-	}
-	return domains
 }
 
 // ListShutdownNotices returns the notices that this device has fetched from the

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -102,7 +103,9 @@ func (c *Client) Sync(ctx context.Context) error {
 	syncErrors := []error{linkErr, c.syncChat(ctx), reconcileErr, listErr, submitErr, ctx.Err()}
 	for _, mailbox := range mailboxes {
 		if mailbox.Draining {
-			c.LogFailure(ctx, "fetch draining mailbox", *pass.errors[mailbox])
+			if err := *pass.errors[mailbox]; err != nil {
+				c.LogFailure(ctx, "fetch draining mailbox", fmt.Errorf("%w; if that relay is permanently down, 'vostok address forget %s' stops these attempts", err, mailbox.Address))
+			}
 		} else {
 			syncErrors = append(syncErrors, *pass.errors[mailbox])
 		}

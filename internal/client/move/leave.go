@@ -6,11 +6,16 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 )
 
 // LeaveRelays is SaveMove for only the addresses on the domains in left. It changes nothing if
 // another device has already replaced them, and the result then has ChangeStateUnchanged.
-func (c *Service) LeaveRelays(ctx context.Context, left []string, domain string, options Options) (*SavedChange, error) {
+func (c *Service) LeaveRelays(ctx context.Context, left []string, relay string, options Options) (*SavedChange, error) {
+	domain, err := address.ParseRelay(relay)
+	if err != nil && len(left) > 0 {
+		return nil, err
+	}
 	isLeft := func(entry address.Address) bool { return slices.Contains(left, entry.Domain()) }
 	if options.RetireLocator {
 		// The old locator keeps its last certificate, which names every current address.
@@ -29,9 +34,11 @@ func (c *Service) LeaveRelays(ctx context.Context, left []string, domain string,
 			return listEdit{subject: current[0]}
 		}
 		if index := slices.IndexFunc(current, func(entry address.Address) bool { return entry.Domain() == domain }); index >= 0 {
+			removed = slices.DeleteFunc(removed, func(entry address.Address) bool { return entry == current[index] })
+			hasEdit = len(removed) > 0
 			return listEdit{subject: current[index], removed: removed}
 		}
-		return listEdit{addedDomain: domain, removed: removed}
+		return listEdit{addedDomain: domain, link: api.SignUpLink(relay), removed: removed}
 	})
 	if err == nil {
 		saved.isUnchanged = !hasEdit
