@@ -69,13 +69,16 @@ func (c *relayCommands) addStartHint(err error) error {
 
 func (c *relayCommands) newRunCommand() *cobra.Command {
 	var logLevel slog.Level
-	var isSimulated bool
+	var isSimulated, staysFull bool
 	command := &cobra.Command{
 		Use:     "run",
 		Short:   "Serve until SIGINT or SIGTERM; SIGHUP reloads the certificate",
 		Example: "  vostok relay run --dir /var/lib/vostok",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := server.ResumeMinimization(c.directory); err != nil {
+				return err
+			}
 			config, err := server.LoadConfig(c.directory)
 			if err != nil {
 				return err
@@ -86,9 +89,6 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			}
 			options.Logger = slog.New(slog.NewTextHandler(c.app.stderr, &slog.HandlerOptions{Level: logLevel}))
 			if isSimulated {
-				if options.Listeners, err = listenForSimulatedDevices(config.Listen); err != nil {
-					return err
-				}
 				if options.FS, err = attachSimulatedDisk(command.Context(), options.Network); err != nil {
 					return err
 				}
@@ -98,29 +98,56 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			defer signal.Stop(reloads)
 			governor.LimitHeap(config.Limits.GetMemoryBytes())
 			go governor.Run(command.Context())
-			running, err := server.Start(command.Context(), config, options)
-			if err != nil {
-				return err
-			}
-			if err := c.printListeners(config.Domain, running); err != nil {
-				return errors.Join(err, running.Close())
-			}
 			for {
-				select {
-				case <-reloads:
-					running.ReloadCertificate()
-				case <-command.Context().Done():
-					return running.Close()
-				case <-running.Done():
-					return running.Close()
+				if isSimulated {
+					if options.Listeners, err = listenForSimulatedDevices(config.Listen); err != nil {
+						return err
+					}
+				}
+				// The offline commands cannot read a simulated disk.
+				isMinimizable, err := c.serveRelay(command.Context(), config, options, reloads, !staysFull && options.FS == nil)
+				if err != nil || !isMinimizable {
+					return err
+				}
+				c.minimizeAfterRun(command.Context(), options.Logger)
+				if config, err = server.LoadConfig(c.directory); err != nil || command.Context().Err() != nil {
+					return err
 				}
 			}
 		},
 	}
 	command.Flags().TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` that is logged: debug, info, warn or error")
+	command.Flags().BoolVar(&staysFull, "no-minimize", false, "do not become a minimal relay at the end of a shutdown")
 	command.Flags().BoolVar(&isSimulated, "simulated", false, "use the simulator's disk, which skips fsync, and its clock")
 	command.Flags().Lookup("simulated").Hidden = true
 	return command
+}
+
+// serveRelay runs the relay until it stops or ctx ends, or, if mayMinimize is true, until its shutdown is complete.
+func (c *relayCommands) serveRelay(ctx context.Context, config server.Config, options server.Options, reloads <-chan os.Signal, mayMinimize bool) (isMinimizable bool, _ error) {
+	running, err := server.Start(ctx, config, options)
+	if err != nil {
+		return false, err
+	}
+	if err := c.printListeners(config.Domain, running); err != nil {
+		return false, errors.Join(err, running.Close())
+	}
+	var minimizable <-chan struct{}
+	if mayMinimize {
+		minimizable = watchMinimizable(ctx, running)
+	}
+	for {
+		select {
+		case <-reloads:
+			running.ReloadCertificate()
+		case <-minimizable:
+			return true, running.Close()
+		case <-ctx.Done():
+			return false, running.Close()
+		case <-running.Done():
+			return false, running.Close()
+		}
+	}
 }
 
 // attachSimulatedDisk returns nil if the simulator injects no fault into this process.
@@ -185,6 +212,9 @@ func printRelayStatus(w io.Writer, status server.Status) {
 		}
 		if status.Verdict.Note != "" {
 			fmt.Fprintln(w, " ", status.Verdict.Note)
+		}
+		if status.Verdict.NextStep != "" {
+			fmt.Fprintln(w, status.Verdict.NextStep)
 		}
 	}
 	if status.Shutdown != nil || len(status.Problems) > 0 {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/vostok/internal/bytesize"
 	"example.org/vostok/internal/relay/server"
 )
 
@@ -24,8 +23,8 @@ func (c *relayCommands) newShutdownCommand() *cobra.Command {
 		Short: "Announce that the relay will close: stop sign-ups and tell every user",
 		Long: `Announce that the relay will close: stop sign-ups and tell every user.
 
-The relay keeps running, also past the date, until you stop it. Run the command
-again to change the date or the suggestions.`,
+Run the command again to change the date or the suggestions. The relay keeps running past
+the date. Once stopping is safe, it becomes a minimal relay, which tells returning users what to do.`,
 		Example: `  vostok relay shutdown --date 2030-06-30 --suggest chat.example.net chat.example.com
   vostok relay shutdown --withdraw`,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -53,7 +52,7 @@ again to change the date or the suggestions.`,
 		},
 	}
 	command.Flags().StringVar(&dateText, "date", "", "`DATE` of the shutdown: YYYY-MM-DD (00:00 UTC) or an RFC 3339 time")
-	command.Flags().StringSliceVar(&suggestions, "suggest", nil, "one or more `RELAY`s that users can move to")
+	command.Flags().StringSliceVar(&suggestions, "suggest", nil, "one or more `RELAY`s that users can move to (default: the partner relays)")
 	command.Flags().BoolVar(&withdraw, "withdraw", false, "withdraw the notice and open sign-ups again")
 	return command
 }
@@ -76,7 +75,7 @@ func printShutdownResult(w io.Writer, notice *server.ShutdownNotice) {
 		return
 	}
 	fmt.Fprintf(w, "Announced the shutdown for %s. Sign-ups are closed, and every account gets a mail.\n", notice.Date.Format(time.DateOnly))
-	fmt.Fprintln(w, "Delta Chat shows it only to users who have subscribed on the landing page, so tell the others another way.")
+	fmt.Fprintln(w, "Delta Chat users who have not subscribed see only a private move link under Settings, Connectivity, so point them to it.")
 	fmt.Fprintln(w, "Follow the moves with 'vostok relay status'.")
 }
 
@@ -114,40 +113,5 @@ is retired; this command gives a retired address a new drain.`,
 		},
 	}
 	command.Flags().BoolVar(&stop, "stop", false, "stop the drain and keep the address")
-	return command
-}
-
-func (c *relayCommands) newMinimizeCommand() *cobra.Command {
-	var options server.MinimizeOptions
-	command := &cobra.Command{
-		Use:   "minimize NEW_DIR",
-		Short: "After a shutdown, write a tiny relay that only tells returning users what to do",
-		Long: `After a shutdown, write a tiny relay that only tells returning users what to do.
-
-Its accounts can log in, and find the notice and the chat that they never fetched.
-It accepts no mail and no sign-up. The original must be stopped. It keeps its data,
-but is sealed, and no longer starts.`,
-		Example: "  vostok relay minimize --dir /var/lib/vostok /var/lib/vostok-closed",
-		Args:    requireArguments("NEW_DIR"),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			summary, err := server.Minimize(command.Context(), c.directory, arguments[0], options)
-			if errors.Is(err, server.ErrQueueNotEmpty) {
-				return addHint(err, "run the relay until 'vostok relay status' shows none, or give them up with --discard-queue")
-			} else if err != nil {
-				return err
-			}
-			return c.app.printResult(summary, func(w io.Writer) {
-				fmt.Fprintf(w, "Accounts: %d. Unfetched messages: %d (%s).\n", summary.Accounts, summary.Messages, bytesize.Format(summary.Bytes))
-				if summary.DamagedMessages > 0 {
-					fmt.Fprintf(w, "Damaged messages, each replaced by a notice: %d.\n", summary.DamagedMessages)
-				}
-				if summary.QueuedDeliveries > 0 || summary.UnfinishedChanges > 0 {
-					fmt.Fprintf(w, "Not sent: %d queued deliveries and %d relay changes.\n", summary.QueuedDeliveries, summary.UnfinishedChanges)
-				}
-				fmt.Fprintf(w, "The original is sealed. Copy the new directory to the machine that keeps the domain, and run: vostok relay run --dir %s\n", arguments[0])
-			})
-		},
-	}
-	command.Flags().BoolVar(&options.DiscardsQueue, "discard-queue", false, "give up the mail and the updates that wait for other relays")
 	return command
 }

@@ -95,3 +95,6 @@ func checkIssuedLogin(login Credentials, domain string) error {
 	}
 	return nil
 }
+
+// QueryMove is the query parameter of a sign-up link that has the token of a move link.
+const QueryMove = "move"

@@ -6,6 +6,7 @@
 package relaytest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -39,6 +40,8 @@ var getDKIMKey = sync.OnceValues(server.GenerateDKIMKey)
 type Options struct {
 	// TimeScale is the number of clock seconds per real second; 0 means 1.
 	TimeScale float64
+	// Domains replaces the domain of the relay at each index that it has.
+	Domains map[int]string
 	// HasPartners makes the relays partners of each other.
 	HasPartners bool
 	// Configure, if set, edits the configuration of each relay.
@@ -88,7 +91,7 @@ func Start(t testing.TB, relayCount int, options Options) *Network {
 	}
 	n.requireNoError(os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
 	for index := range relayCount {
-		n.domains = append(n.domains, fmt.Sprintf("relay%d.test", index+1))
+		n.domains = append(n.domains, cmp.Or(options.Domains[index], fmt.Sprintf("relay%d.test", index+1)))
 	}
 	for _, domain := range n.domains {
 		n.addNode(filepath.Join(directory, domain), domain, authority, &file)
@@ -245,6 +248,19 @@ func (n *Network) restart(index int, witnessTimeout time.Duration) {
 func (n *Network) Reconfigure(index int, edit func(*server.Config)) {
 	n.t.Helper()
 	edit(&n.nodes[index].config)
+	n.Restart(index)
+}
+
+// Minimize replaces a relay that has a shutdown notice with its minimal relay.
+func (n *Network) Minimize(index int) {
+	n.t.Helper()
+	n.WaitUntilSettled()
+	n.Stop(index)
+	directory := n.Config(index).Directory
+	_, err := server.MinimizeInPlace(n.t.Context(), directory, server.MinimizeOptions{})
+	n.requireNoError(err)
+	n.nodes[index].config, err = server.LoadConfig(directory)
+	n.requireNoError(err)
 	n.Restart(index)
 }
 

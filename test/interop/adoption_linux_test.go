@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -109,12 +108,6 @@ func (u *deltaChatUser) reconnect() {
 }
 
 // markAllSeen does what the app does while it shows a chat.
-func (u *deltaChatUser) markAllSeen(chatID int) {
-	var messageIDs []int
-	u.callMethod(&messageIDs, "get_message_ids", chatID, false, false)
-	u.callMethod(nil, "markseen_msgs", messageIDs)
-}
-
 func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *testing.T) {
 	if err := stock.CheckRequirements(); err != nil {
 		skipOutsideCI(t, err.Error())
@@ -186,12 +179,12 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	// The operator announces the shutdown. Alice has added a relay before she subscribes.
 	var announced server.ShutdownResult
 	admin.runCommand(&announced, "shutdown", "--date", "2099-03-04")
-	text := notice.FormatText(domain, announced.Notice)
 	alice.addTransport(findNode(t, relays, relays.Domain(1)))
 	aliceToRelay, bobToRelay := alice.subscribeToNotices(), bob.subscribeToNotices()
-	alice.waitForTexts(aliceToRelay, text)
+	alice.waitForTexts(aliceToRelay, notice.FormatChallenge(alice.login.Address))
 	alice.markAllSeen(aliceToRelay)
-	bob.waitForTexts(bobToRelay, text)
+	alice.waitForTexts(aliceToRelay, notice.FormatChallenge(alice.login.Address), notice.FormatConfirmation(alice.login.Address, announced.Notice))
+	bob.waitForTexts(bobToRelay, notice.FormatConfirmation(bob.login.Address, announced.Notice))
 
 	// Carol is a stranger to Bob's app, so no update reaches her.
 	carol := newDeltaChatUser(t, relays, 1, "Carol")
@@ -243,7 +236,7 @@ func TestDeltaChatUserWhoReturnsFindsTheNoticeOnAMinimalRelay(t *testing.T) {
 	_, aliceToBob := alice.importCard(bob.exportCard())
 	_, bobToAlice := bob.importCard(alice.exportCard())
 	chatID := bob.subscribeToNotices()
-	bob.waitForTexts(chatID, notice.FormatWelcome("relay1.test"))
+	bob.waitForTexts(chatID, notice.FormatConfirmation(bob.login.Address, nil))
 	bob.callMethod(nil, "stop_io")
 	alice.submitText(aliceToBob, "never fetched")
 	relays.WaitUntilSettled()
@@ -260,9 +253,9 @@ func TestDeltaChatUserWhoReturnsFindsTheNoticeOnAMinimalRelay(t *testing.T) {
 	relays.Reconfigure(0, func(config *server.Config) { *config = loaded })
 	relays.Clock().Jump(400 * 24 * time.Hour)
 	bob.callMethod(nil, "start_io")
-	bob.waitForTexts(chatID, notice.FormatWelcome("relay1.test"), notice.FormatClosed("relay1.test", result.Notice))
+	bob.waitForTexts(chatID, notice.FormatConfirmation(bob.login.Address, nil), notice.FormatClosed("relay1.test", result.Notice))
 	bob.waitForTexts(bobToAlice, "never fetched")
-	if err := relays.SubmitMail(bob.login, relaytest.NewMail(t, bob.login.Address), alice.login.Address); err == nil || !strings.Contains(err.Error(), "such as relay2.test") {
-		t.Errorf("a submission returned %v, expected a refusal with the suggestion", err)
+	if err := relays.SubmitMail(bob.login, relaytest.NewMail(t, bob.login.Address), alice.login.Address); err == nil || relaytest.FindMoveLink(err.Error()) == "" {
+		t.Errorf("a submission returned %v, expected a refusal with the move link", err)
 	}
 }

@@ -14,12 +14,16 @@ import (
 	"example.org/vostok/relay/relaytest"
 )
 
-// startTunnel returns the URL of an HTTP proxy that reaches relay1.test and
+// startTunnel returns the URL of an HTTP proxy that reaches the first relayCount relays and
 // nothing else. It maps port 443 to the relay's, and no other standard port.
-func startTunnel(t *testing.T, relays *relaytest.Network) string {
-	targets := map[string]net.Addr{"relay1.test:443": relays.Addr(0, network.HTTPS)}
-	for _, service := range []network.Service{network.IMAP, network.Submission} {
-		targets["relay1.test:"+strconv.Itoa(relays.Addr(0, service).Port)] = relays.Addr(0, service)
+func startTunnel(t *testing.T, relays *relaytest.Network, relayCount int) string {
+	targets := map[string]net.Addr{}
+	for index := range relayCount {
+		targets[relays.Domain(index)+":443"] = relays.Addr(index, network.HTTPS)
+		for _, service := range []network.Service{network.IMAP, network.Submission} {
+			target := relays.Addr(index, service)
+			targets[relays.Domain(index)+":"+strconv.Itoa(target.Port)], targets[target.String()] = target, target
+		}
 	}
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		target := targets[request.Host]
@@ -53,7 +57,7 @@ func startTunnel(t *testing.T, relays *relaytest.Network) string {
 func TestDeltaChatJoinsByAutoconfiguration(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
-	tunnel := startTunnel(t, relays)
+	tunnel := startTunnel(t, relays, 1)
 	user := &deltaChatUser{t: t, relays: relays, process: startCore(t)}
 	user.process.callMethod(t, &user.accountID, "add_account")
 	for _, setting := range [][2]string{

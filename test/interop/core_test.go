@@ -155,6 +155,14 @@ func findNode(t *testing.T, relays *relaytest.Network, domain string) network.No
 
 func newDeltaChatUserOn(t *testing.T, relays *relaytest.Network, node network.Node, name string) *deltaChatUser {
 	t.Helper()
+	user := newDeltaChatProfile(t, relays, name)
+	user.login = user.addTransport(node)
+	return user
+}
+
+// newDeltaChatProfile returns a profile without a transport.
+func newDeltaChatProfile(t *testing.T, relays *relaytest.Network, name string) *deltaChatUser {
+	t.Helper()
 	user := &deltaChatUser{t: t, relays: relays, process: startCore(t)}
 	user.process.callMethod(t, &user.accountID, "add_account")
 	// The first three settings, with explicit servers, keep the core on loopback.
@@ -164,7 +172,6 @@ func newDeltaChatUserOn(t *testing.T, relays *relaytest.Network, node network.No
 	} {
 		user.callMethod(nil, "set_config", key, value)
 	}
-	user.login = user.addTransport(node)
 	return user
 }
 
@@ -177,7 +184,12 @@ func (u *deltaChatUser) callMethod(result any, method string, parameters ...any)
 // core cannot be given the test's certificate authority.
 func (u *deltaChatUser) addTransport(node network.Node) api.Credentials {
 	u.t.Helper()
-	login, selectedCount := generateLogin(node.Domain), u.process.selectedCount.Load()
+	return u.logIn(node, generateLogin(node.Domain))
+}
+
+func (u *deltaChatUser) logIn(node network.Node, login api.Credentials) api.Credentials {
+	u.t.Helper()
+	selectedCount := u.process.selectedCount.Load()
 	u.callMethod(nil, "add_or_update_transport", map[string]any{
 		"addr": login.Address, "password": login.Password, "certificateChecks": "acceptInvalidCertificates",
 		"imapServer": "127.0.0.1", "imapPort": node.IMAPPort, "imapSecurity": "ssl",

@@ -18,11 +18,17 @@ func (u *deltaChatUser) subscribeToNotices() (chatID int) {
 	return chatID
 }
 
+func (u *deltaChatUser) markAllSeen(chatID int) {
+	var messageIDs []int
+	u.callMethod(&messageIDs, "get_message_ids", chatID, false, false)
+	u.callMethod(nil, "markseen_msgs", messageIDs)
+}
+
 func TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing(t *testing.T) {
 	t.Parallel()
-	const welcome = "If relay1.test is going to shut down, it will tell you in this chat. Nobody reads your replies."
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	early, late := newDeltaChatUser(t, relays, 0, "Early"), newDeltaChatUser(t, relays, 0, "Late")
+	welcome := "Your address " + early.login.Address.String() + " is subscribed. If relay1.test is going to shut down, it will tell you in this chat. Nobody reads your replies."
 	earlyChatID := early.subscribeToNotices()
 	early.waitForTexts(earlyChatID, welcome)
 	early.sendText(earlyChatID, "This gets no answer")
@@ -37,12 +43,13 @@ func TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing(t *testing.T) 
 	early.callMethod(nil, "start_io")
 	early.waitForTexts(earlyChatID, welcome, announcement)
 	lateChatID := late.subscribeToNotices()
-	late.waitForTexts(lateChatID, announcement)
+	confirmation := "Your address " + late.login.Address.String() + " is subscribed.\n\n" + announcement
+	late.waitForTexts(lateChatID, confirmation)
 
 	_, err = relays.Server(0).SetShutdown(t.Context(), nil)
 	requireNoError(t, err)
 	early.waitForTexts(earlyChatID, welcome, announcement, withdrawal)
-	late.waitForTexts(lateChatID, announcement, withdrawal)
+	late.waitForTexts(lateChatID, confirmation, withdrawal)
 }
 
 // With force_encryption, which is its default, the core downloads no cleartext mail.
@@ -88,6 +95,36 @@ func TestDeltaChatShowsTheClosingDateInItsConnectivityViewWithoutSubscribing(t *
 	relays.WaitUntil("the view has the advice", func() bool {
 		var page string
 		bob.callMethod(&page, "get_connectivity_html")
-		return strings.Contains(page, "closing date is 2099-03-04; add another relay in your app, such as relay2.test")
+		return strings.Contains(page, "closing date is 2099-03-04; open your private link https://relay1.test/m/")
 	})
+}
+
+func TestDeltaChatSubscribesBeforeItsSignUp(t *testing.T) {
+	for name, sendsThroughOtherRelay := range map[string]bool{"login as the proof": false, "read receipt as the proof": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relays := relaytest.Start(t, 2, relaytest.Options{})
+			bob := newDeltaChatUser(t, relays, 1, "Bob")
+			chatID, expected := bob.subscribeToNotices(), []string{notice.FormatMissingAddress("relay1.test")}
+			bob.waitForTexts(chatID, expected...)
+			// The debounce keeps the new list back until the test sends it, after the first SELECT.
+			bob.callMethod(nil, "set_config", "keyupdate_debounce", "3600")
+			pair{relays: relays}.waitForNextVersion()
+			added := bob.addTransport(findNode(t, relays, relays.Domain(0)))
+			if sendsThroughOtherRelay {
+				bob.addTransport(findNode(t, relays, relays.Domain(1)))
+				bob.submitText(chatID, "This has the new list")
+				expected = append(expected, notice.FormatChallenge(added.Address))
+				bob.waitForTexts(chatID, expected...)
+				bob.markAllSeen(chatID)
+			} else {
+				bob.submitText(chatID, "This has the new list")
+			}
+			expected = append(expected, notice.FormatConfirmation(added.Address, nil))
+			bob.waitForTexts(chatID, expected...)
+			result, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0)})
+			requireNoError(t, err)
+			bob.waitForTexts(chatID, append(expected, notice.FormatText("relay1.test", result.Notice))...)
+		})
+	}
 }

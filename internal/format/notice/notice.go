@@ -82,14 +82,33 @@ func FormatLine(shutdown *api.ShutdownNotice) string {
 	return line
 }
 
-// FormatWelcome returns the text for a new subscriber of a relay that is not closing.
-func FormatWelcome(domain string) string {
-	return "If " + domain + " is going to shut down, it will tell you in this chat. Nobody reads your replies."
+// FormatLineWithLink is FormatLine for an account with a move link. forwardTo has the targets of its drain.
+// A space follows the link, because Delta Chat appends a colon to the line.
+func FormatLineWithLink(shutdown *api.ShutdownNotice, forwardTo []address.Address, link string) string {
+	line := "this relay's closing date is " + shutdown.Date.UTC().Format(time.DateOnly)
+	if len(forwardTo) > 0 {
+		return line + "; it forwards your mail to " + forwardTo[0].String() + ", so you can remove it; open " + link + " only if that address is wrong"
+	}
+	return line + "; open your private link " + link + " to move to another relay"
 }
 
-// FormatFurtherAddress returns the text for a subscriber's further address on the same relay.
-func FormatFurtherAddress(owner address.Address) string {
-	return "These notices also concern your address " + owner.String() + "."
+// FormatConfirmation returns the text that confirms the subscription of owner. shutdown may be nil.
+func FormatConfirmation(owner address.Address, shutdown *api.ShutdownNotice) string {
+	text := "Your address " + owner.String() + " is subscribed."
+	if shutdown != nil {
+		return text + "\n\n" + FormatText(owner.Domain(), shutdown)
+	}
+	return text + " If " + owner.Domain() + " is going to shut down, it will tell you in this chat. Nobody reads your replies."
+}
+
+// FormatChallenge returns the text whose read receipt, or any reply to which, subscribes owner.
+func FormatChallenge(owner address.Address) string {
+	return "Your address " + owner.String() + " is not subscribed yet. If no confirmation follows, send any reply."
+}
+
+// FormatMissingAddress returns the text for a contact of the relay at domain who has no address there.
+func FormatMissingAddress(domain string) string {
+	return "You have no address on " + domain + ", so nothing is subscribed yet. Once you add that relay, this chat confirms the subscription."
 }
 
 // Format returns the mail with the text of [FormatText].

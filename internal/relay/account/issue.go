@@ -57,12 +57,23 @@ func (s *Service) IssuePassword(owner address.Address) string {
 // IssueAccount signs up under credentials that the relay chooses. They follow from seed,
 // a secret of the client, so a repeated call logs in to the same account.
 func (s *Service) IssueAccount(ctx context.Context, seed string) (account Account, password string, err error) {
+	return s.IssueAccountIf(ctx, seed, func(context.Context) error { return nil })
+}
+
+// IssueAccountIf is IssueAccount with a check that follows the Gate's. An error from it is returned, and creates no account.
+func (s *Service) IssueAccountIf(ctx context.Context, seed string, check func(context.Context) error) (account Account, password string, err error) {
 	if err := checkPasswordLength(seed); err != nil {
 		return Account{}, "", err
 	}
 	owner := s.formatIssuedAddress(strings.ToLower(s.computeMAC(localNonceLength, "address nonce", seed)))
 	password = s.formatIssuedPassword(owner, s.computeMAC(passwordNonceLength, "password nonce", seed))
-	if account, err = s.logIn(ctx, owner, password, s.gate.AdmitSignUp); err != nil {
+	admit := func(ctx context.Context) error {
+		if err := s.gate.AdmitSignUp(ctx); err != nil {
+			return err
+		}
+		return check(ctx)
+	}
+	if account, err = s.logIn(ctx, owner, password, admit); err != nil {
 		return Account{}, "", err
 	}
 	return account, password, nil

@@ -33,8 +33,7 @@ func (s *Service) Authenticate(ctx context.Context, owner address.Address, passw
 	return err
 }
 
-// ExplainRetirement returns ErrRetired with the advice. Delta Chat shows it on the
-// message that it could not send.
+// ExplainRetirement returns ErrRetired with the advice. Delta Chat shows it in its connectivity view.
 func (s *Service) ExplainRetirement(ctx context.Context) error {
 	var advice string
 	if s.formatAdvice != nil {

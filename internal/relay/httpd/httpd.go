@@ -53,6 +53,8 @@ type Options struct {
 	Limits        api.Limits
 	RecordRelays  func() []string
 	PartnerRelays []string
+	// IssueMovedAccount is [movelink.Service.IssueAccount].
+	IssueMovedAccount func(ctx context.Context, seed, token string) (_ account.Account, password string, _ error)
 	// Routes are served beside those of the account and its devices.
 	Routes []Route
 }

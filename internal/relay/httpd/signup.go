@@ -1,12 +1,14 @@
 package httpd
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
 	"net/http"
 	"net/url"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/admission"
 )
 
@@ -23,14 +25,25 @@ func FormatSignUpLink(domain, invitation string) string {
 	return link
 }
 
+// FormatMoveLink returns the code with which Delta Chat creates an account and presents the token of a move link.
+func FormatMoveLink(domain, token string) string {
+	return FormatSignUpLink(domain, "") + "?" + api.QueryMove + "=" + url.QueryEscape(token)
+}
+
 // ServeSignUp answers a POST with the credentials of a new account, and sends a browser to the app.
 func (h *Handler) ServeSignUp(writer http.ResponseWriter, request *http.Request) {
-	ctx, domain, invitation := request.Context(), h.options.Accounts.Domain(), request.URL.Query().Get(api.QueryInvitation)
+	domain, query := h.options.Accounts.Domain(), request.URL.Query()
+	link, issueAccount := FormatSignUpLink(domain, query.Get(api.QueryInvitation)), h.options.Accounts.IssueAccount
+	if query.Has(api.QueryMove) {
+		link, issueAccount = FormatMoveLink(domain, query.Get(api.QueryMove)), func(ctx context.Context, seed string) (account.Account, string, error) {
+			return h.options.IssueMovedAccount(ctx, seed, query.Get(api.QueryMove))
+		}
+	}
 	if request.Method != http.MethodPost {
-		http.Redirect(writer, request, FormatSignUpLink(domain, invitation), http.StatusFound)
+		http.Redirect(writer, request, link, http.StatusFound)
 		return
 	}
-	holder, password, err := h.options.Accounts.IssueAccount(admission.WithInvitation(ctx, invitation), rand.Text())
+	holder, password, err := issueAccount(admission.WithInvitation(request.Context(), query.Get(api.QueryInvitation)), rand.Text())
 	writer.Header().Set("Content-Type", "application/json")
 	writer.Header().Set("Cache-Control", "no-store")
 	response := map[string]string{"email": holder.Address.String(), "password": password}

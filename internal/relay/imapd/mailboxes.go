@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/relay/mailbox"
-	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -128,7 +127,9 @@ func (s *session) runGetQuotaRoot(c *command) error {
 	}
 	var advice string
 	err := s.scan(false, func(reader store.Reader) (err error) {
-		advice, err = shutdown.FormatAdvice(reader)
+		if s.MoveLinks != nil {
+			advice, _, err = s.MoveLinks.FormatAdvice(reader, s.owner)
+		}
 		return err
 	})
 	if err != nil || advice == "" {

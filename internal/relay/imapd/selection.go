@@ -66,10 +66,15 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 	}
 	var highestCursor uint32
 	var devices []mailbox.Device
-	var hasQuarantinedMail bool
+	var hasQuarantinedMail, isAwaitingSelection bool
 	err = s.Store.ViewLocal(s.ctx, func(reader store.Reader) (err error) {
 		if devices, err = s.Mailboxes.ListDevices(reader, s.owner); err != nil {
 			return err
+		}
+		if len(devices) == 0 && s.MoveLinks != nil {
+			if isAwaitingSelection, err = s.MoveLinks.IsAwaitingSelection(reader, s.owner); err != nil {
+				return err
+			}
 		}
 		// This precedes the listing, so that a message that returns in between shows in UIDNEXT.
 		if hasQuarantinedMail, err = s.Mailboxes.HasQuarantinedMail(reader, s.owner); err != nil {
@@ -92,6 +97,7 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 		return err
 	}
 	s.state, selected.isReadOnly, selected.hasDevices, c.code = stateSelected, isReadOnly, len(devices) > 0, "READ-WRITE"
+	s.isAwaitingSelection = isAwaitingSelection
 	flags, permanentFlags := formatFlags(allFlags), formatFlags(allFlags)
 	if isReadOnly {
 		c.code, permanentFlags = "READ-ONLY", formatFlags(0)

@@ -53,6 +53,7 @@ type Dependencies struct {
 	ServerMetadata map[string]func(context.Context) string
 	// AddDeviceToken stores a token for push notifications.
 	AddDeviceToken func(ctx context.Context, owner address.Address, token string) error
+	MoveLinks      MoveLinks
 	// ServeAPI answers the request of an account that has logged in.
 	ServeAPI func(request *http.Request, holder account.Account) (status int, body []byte)
 }

@@ -64,6 +64,8 @@ type session struct {
 	rowCount int
 	// sentUIDs has the unfetched messages that were sent whole, and may not have arrived yet.
 	sentUIDs []uint32
+	// isAwaitingSelection is set from a SELECT of an account that a move link has created until confirmSelection.
+	isAwaitingSelection bool
 	// selection outlives CLOSE, so that the next SELECT only reads what has changed.
 	selection     *selection
 	changes       changeTracker
@@ -220,6 +222,9 @@ func (s *session) runCommand(isPipelined bool) {
 	if !isPipelined && name != "FETCH" && c.err == nil && len(s.sentUIDs) > 0 {
 		s.Mailboxes.RecordFetch(s.owner, s.sentUIDs)
 		s.sentUIDs = nil
+	}
+	if !isPipelined && s.isAwaitingSelection {
+		s.confirmSelection()
 	}
 	selected, isKnown := handlers[name]
 	err := c.err

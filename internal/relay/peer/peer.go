@@ -48,6 +48,7 @@ const (
 	KindQuery        Kind = 9
 	KindStream       Kind = 10
 	KindLargeMessage Kind = 11
+	KindMoveLink     Kind = 12
 	KindPartner      Kind = 13
 )
 

@@ -86,3 +86,23 @@ func TestMinimalRelayInvalidatesTheReceiptsOfItsOriginal(t *testing.T) {
 	n.switchToMinimalRelay()
 	requireLineageContains(t, n.Network, position, false)
 }
+
+func TestRelayIsMinimizableOnlyAfterItsDateWhenStoppingIsSafe(t *testing.T) {
+	n := startClosingNetwork(t, 20*day)
+	requireResult := func(reason string, expected bool) {
+		t.Helper()
+		if verdict := n.getFullStatus().Verdict; n.Server(0).IsMinimizable(t.Context()) != expected {
+			t.Fatalf("%s, IsMinimizable is %t with the verdict %+v", reason, !expected, verdict)
+		}
+	}
+	n.Clock().Jump(19 * day)
+	requireResult("before the date", false)
+	n.Clock().Jump(2 * day)
+	n.FetchMail(n.owner)
+	requireResult("with an active user", false)
+	n.Restart(0) // This ends the user's connection for certain.
+	n.Clock().Jump(10 * day)
+	requireResult("with a dormant user", true)
+	n.Minimize(0)
+	requireResult("on the minimal relay", false)
+}

@@ -21,6 +21,7 @@ import (
 	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/movelink"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
@@ -222,9 +223,14 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 	if err != nil {
 		return err
 	}
+	redemption, err := movelink.LoadRedemption(reader, holder.Address)
+	if err != nil {
+		return err
+	}
 	m.forwardCount += move.PendingCount
 	idleTime := max(m.source.expiryClock.Now().Sub(holder.LastLogin), 0)
 	m.steps = append(m.steps, func(tx *store.Tx) error {
+		redemption.Save(tx, holder.Address)
 		return errors.Join(m.target.accounts.CopyRetired(tx, holder, idleTime), move.SaveEnded(tx))
 	})
 	if holder.State == account.Deleted || holder.Restriction == account.Banned {

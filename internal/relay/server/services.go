@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/movelink"
 	"example.org/vostok/internal/relay/partner"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/push"
@@ -46,6 +47,7 @@ type services struct {
 	queue       *queue.Queue
 	holder      *holder.Service
 	drains      *drain.Service
+	moveLinks   *movelink.Service
 	records     *records.Service
 	partners    *partner.Monitor
 	push        *push.Service // nil without a notifier
@@ -124,6 +126,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		"partners":  set.partners.Run,
 		"shutdown":  set.shutdown.Run,
 		"drain":     set.drains.Run,
+		"moves":     set.moveLinks.Run,
 	} {
 		set.startGoroutine(ctx, s.options.Logger, name, func() error { return run(ctx) })
 	}
@@ -160,6 +163,7 @@ func (s *Server) buildServices(ctx context.Context) (*services, error) {
 		return nil, err
 	}
 	s.buildDrainServices(set)
+	s.buildMoveLinkService(set)
 	if err := s.buildReleaseServices(ctx, set); err != nil {
 		return nil, err
 	}

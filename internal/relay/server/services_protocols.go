@@ -31,6 +31,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 		Domain: s.config.Domain, Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue,
 		Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger, TLSConfig: set.gate.LimitHandshakes(s.tlsConfig),
 		LookupTXT: s.options.Network.LookupTXT, MaxMessageBytes: limits.MessageBytes, HandlePostmasterMail: set.shutdown.HandleMail,
+		MoveLinks: set.moveLinks,
 	}
 	submissionServer := smtpd.NewSubmission(smtpOptions)
 	set.routes = append(set.routes, httpd.MessagesAPI{Submit: submissionServer.SubmitMessage}.ListRoutes()...)
@@ -38,7 +39,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 	imapDependencies := imapd.Dependencies{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger,
 		MaxMessageBytes: limits.MessageBytes, QuotaBytes: limits.ChatQuotaBytes, ServerMetadata: s.buildServerMetadata(),
-		ServeAPI: set.api.ServeTunneled,
+		ServeAPI: set.api.ServeTunneled, MoveLinks: set.moveLinks,
 	}
 	if set.push = s.buildPushService(set); set.push != nil {
 		imapDependencies.AddDeviceToken = set.push.AddToken
@@ -88,7 +89,7 @@ func (s *Server) buildAPIHandler(set *services) *httpd.Handler {
 	}.ListRoutes()...)
 	set.routes = append(set.routes, httpd.ReachabilityAPI{Network: s.options.Network}.ListRoutes()...)
 	return httpd.New(httpd.Options{
-		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Routes: set.routes,
+		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Routes: set.routes, IssueMovedAccount: set.moveLinks.IssueAccount,
 		Memory: set.memory, Clock: s.options.Clock, Logger: s.options.Logger,
 		Limits:       api.Limits{MessageSize: s.config.Limits.MessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
 		RecordRelays: set.records.GetDirectory().Suggest, PartnerRelays: s.config.PartnerRelays, Gate: set.gate,

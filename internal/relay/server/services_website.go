@@ -15,8 +15,8 @@ func (s *Server) buildWebsite(set *services) http.Handler {
 	retention := s.config.Retention
 	return website.New(website.Options{
 		Domain: s.config.Domain, Gate: set.gate, Store: s.store, Clock: s.options.Clock, Logger: s.options.Logger,
-		GetSubscriptionLink: set.shutdown.GetInvitation,
-		IMAPPort:            s.getPublicPort(network.IMAP), SubmissionPort: s.getPublicPort(network.Submission),
+		GetSubscriptionLink: set.shutdown.GetInvitation, GetMoveOffer: set.moveLinks.GetOffer,
+		IMAPPort: s.getPublicPort(network.IMAP), SubmissionPort: s.getPublicPort(network.Submission),
 		MessageBytes: s.config.Limits.MessageBytes, MailboxBytes: s.config.Limits.ChatQuotaBytes,
 		Drain: time.Duration(retention.Drain), IdleAccount: time.Duration(retention.IdleAccount), IdleDevice: time.Duration(retention.IdleDevice),
 		ChatRetention: time.Duration(retention.Chat), MaxRetention: time.Duration(retention.Max),

@@ -56,6 +56,9 @@ func SetShutdown(ctx context.Context, directory string, shutdown *ShutdownNotice
 func (s *Server) reviewNotice(ctx context.Context, shutdown ShutdownNotice) (result ShutdownResult, err error) {
 	remaining, drain := shutdown.Date.Sub(s.options.Clock.Now()), s.config.Retention.Drain
 	shutdown.Date = shutdown.Date.UTC().Truncate(time.Second)
+	if len(shutdown.SuggestedRelays) == 0 {
+		shutdown.SuggestedRelays = s.config.PartnerRelays
+	}
 	switch shutdown.SuggestedRelays, err = parseRelays(shutdown.SuggestedRelays); {
 	case err != nil:
 		return result, fmt.Errorf("suggested relay: %w", err)

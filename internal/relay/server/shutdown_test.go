@@ -138,7 +138,7 @@ func TestEverySubscriberGetsOneEncryptedNotice(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	logins, postmaster := seedAccounts(t, relays, 40), notice.Sender("relay1.test")
-	subscriber := certtest.NewUser(t, logins[0].Address)
+	subscriber := certtest.NewUser(t, "subscriber@relay2.test")
 	buildStep := func(login api.Credentials, step string) pgpmime.Message {
 		return pgpmime.Message{From: login.Address, MessageID: pgpmime.NewMessageID(), Date: time.Now(), Headers: map[string]string{"Secure-Join": step}}
 	}

@@ -50,6 +50,8 @@ type Verdict struct {
 	Reasons []string `json:"reasons,omitempty"`
 	// Note is what stopping costs even when it is safe.
 	Note string `json:"note,omitempty"`
+	// NextStep says how the shutdown ends, once its date has passed or stopping is safe.
+	NextStep string `json:"next_step,omitempty"`
 }
 
 // GetFullStatus is [GetStatus] with the problems, the census and the verdict.
@@ -157,7 +159,21 @@ func (s Status) computeVerdict(now time.Time) (verdict Verdict) {
 		notes = append(notes, fmt.Sprintf("Unfetched messages in abandoned mailboxes, which only a minimal relay keeps available: %d.", abandonedCount))
 	}
 	verdict.IsSafeToStop, verdict.Note = len(verdict.Reasons) == 0, strings.Join(notes, " ")
+	if s.Shutdown != nil && (verdict.IsSafeToStop || s.IsMinimal || now.After(s.Shutdown.Date)) {
+		verdict.NextStep = s.describeNextStep()
+	}
 	return verdict
+}
+
+func (s Status) describeNextStep() string {
+	const reason = "Delta Chat users who return late lose their contacts unless a minimal relay serves this domain. "
+	switch {
+	case s.IsMinimal:
+		return reason + "This is one, so keep it running."
+	case s.Cluster != nil:
+		return reason + "To write one, stop the nodes, restore their last backup, and run `vostok relay minimize` on that."
+	}
+	return reason + "This relay becomes one by itself once the date has passed and stopping is safe. To end sooner, stop it, run `vostok relay minimize`, and start it again."
 }
 
 // String returns the verdict in one line.

@@ -65,3 +65,9 @@ func (t certificateTable) listOwners(reader store.Reader, fingerprint cert.Finge
 	})
 	return owners, err
 }
+
+// hasKey reports whether the row of owner is usable, and has the key of certificate.
+func (t certificateTable) hasKey(reader store.Reader, owner address.Address, certificate *cert.Certificate) bool {
+	stored, _ := t.loadCertificate(reader, owner)
+	return stored != nil && stored.Fingerprint() == certificate.Fingerprint()
+}

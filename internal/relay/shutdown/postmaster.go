@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -71,12 +72,10 @@ func (s *Service) readMail(ctx context.Context, key *senderKey, login address.Ad
 		return s.answerSubscription(key, login, header.From, received.Sender)
 	}
 	owners := s.listProvedAddresses(key, received, certificate)
-	return func(tx *store.Tx) (err error) {
-		for _, owner := range owners {
-			err = errors.Join(err, s.addSubscriber(tx, owner, certificate))
-		}
-		return errors.Join(err, s.followCandidate(tx, certificate), s.followSubscriber(tx, certificate))
+	if slices.Contains(certificate.RelayList().Addresses, login) && !slices.Contains(owners, login) {
+		owners = append(owners, login)
 	}
+	return func(tx *store.Tx) error { return s.applyContactCertificate(tx, key, header.From, owners, certificate) }
 }
 
 // admitAnswer reports whether the postmaster may answer author. Its answer to a key

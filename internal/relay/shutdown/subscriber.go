@@ -18,7 +18,7 @@ import (
 // A subscriber is an account with the certificate of its owner. The owner proves that
 // they hold both, in one of two ways:
 //
-//   - They submit the signed subscription request from the account.
+//   - They submit the subscription request, or a later certificate that lists the address, from the account.
 //   - If their app sends through another relay, the postmaster puts a challenge in the
 //     mailbox, and the app returns its Message-ID in a read receipt or a reply.
 //
@@ -65,8 +65,8 @@ func (s *Service) answerKeyRequest(key *senderKey, from address.Address) effect 
 	return func(tx *store.Tx) error { return s.enqueueReply(tx, reply, from) }
 }
 
-// answerSubscription confirms the contact. It subscribes login, or challenges the
-// first address on this relay that certificate lists, and challenges the other ones.
+// answerSubscription confirms the contact. It subscribes login, and challenges each other address on
+// this relay that certificate lists. A repeated request gets the same answers again.
 func (s *Service) answerSubscription(key *senderKey, login, from address.Address, certificate *cert.Certificate) effect {
 	if !s.admitAnswer(from) {
 		return nil
@@ -79,67 +79,70 @@ func (s *Service) answerSubscription(key *senderKey, login, from address.Address
 		return nil
 	}
 	return func(tx *store.Tx) error {
-		state, err := Load(tx)
-		if err := errors.Join(err, s.enqueueReply(tx, reply, from)); err != nil {
-			return err
-		}
-		domain := s.options.Accounts.Domain()
-		message := s.buildMessage(from, notice.FormatWelcome(domain))
-		if state.Notice != nil {
-			message.Text = notice.FormatText(domain, state.Notice)
-		}
-		listed := certificate.RelayList().Addresses
-		first := login
+		err, owners := s.enqueueReply(tx, reply, from), s.listLocalAddresses(certificate)
 		if login != "" {
-			err = s.addSubscriber(tx, login, certificate)
-		} else if index := slices.IndexFunc(listed, func(entry address.Address) bool { return entry.Domain() == domain }); index >= 0 {
-			first, message = listed[index], s.buildChallenge(key, listed[index], certificate, message.Text)
-			err = s.addCandidate(tx, first, certificate)
+			_, subscriptionErr := s.addSubscriber(tx, login, certificate)
+			err = errors.Join(err, subscriptionErr, s.confirmSubscription(tx, login))
+		} else if len(owners) == 0 {
+			raw, encryptionErr := key.encrypt(certificate, s.buildMessage(from, notice.FormatMissingAddress(s.options.Accounts.Domain())))
+			return errors.Join(err, encryptionErr, s.enqueueReply(tx, raw, from))
 		}
-		if err == nil && slices.Contains(listed, first) {
-			err = s.challengeAddresses(tx, first, certificate, nil)
+		for _, owner := range owners {
+			switch {
+			case owner == login:
+			case subscribers.hasKey(tx, owner, certificate):
+				err = errors.Join(err, s.confirmSubscription(tx, owner))
+			default:
+				err = errors.Join(err, s.challengeAddress(tx, key, owner, certificate))
+			}
 		}
-		if err != nil {
-			return err
-		}
-		raw, err := key.encrypt(certificate, message)
-		if err != nil {
-			return err
-		}
-		return s.enqueueReply(tx, raw, message.To[0])
+		return err
 	}
 }
 
-func (s *Service) buildChallenge(key *senderKey, owner address.Address, certificate *cert.Certificate, text string) pgpmime.Message {
-	message := s.buildMessage(owner, text)
+// applyContactCertificate handles the certificate in any other mail of a contact. owners have proved that it is theirs.
+// Each further address on this relay is challenged once, so the subscription may precede the sign-up.
+func (s *Service) applyContactCertificate(tx *store.Tx, key *senderKey, from address.Address, owners []address.Address, certificate *cert.Certificate) (err error) {
+	for _, owner := range owners {
+		isNew, subscriptionErr := s.addSubscriber(tx, owner, certificate)
+		if err = errors.Join(err, subscriptionErr); isNew {
+			err = errors.Join(err, s.confirmSubscription(tx, owner))
+		}
+	}
+	err = errors.Join(err, s.followCandidate(tx, certificate), s.followSubscriber(tx, certificate))
+	for _, owner := range s.listLocalAddresses(certificate) {
+		if !subscribers.hasKey(tx, owner, certificate) && !candidates.hasKey(tx, owner, certificate) && s.admitAnswer(from) {
+			err = errors.Join(err, s.challengeAddress(tx, key, owner, certificate))
+		}
+	}
+	return err
+}
+
+// listLocalAddresses returns the addresses on this relay that certificate lists.
+func (s *Service) listLocalAddresses(certificate *cert.Certificate) []address.Address {
+	return slices.DeleteFunc(slices.Clone(certificate.RelayList().Addresses), func(listed address.Address) bool {
+		return listed.Domain() != s.options.Accounts.Domain() || listed == s.getSender()
+	})
+}
+
+// confirmSubscription does nothing unless owner is a subscriber.
+func (s *Service) confirmSubscription(tx *store.Tx, owner address.Address) error {
+	state, err := Load(tx)
+	if err == nil {
+		_, err = s.mailSubscriber(tx, owner, notice.FormatConfirmation(owner, state.Notice))
+	}
+	return err
+}
+
+// challengeAddress puts a message for the key of certificate only in the mailbox of owner.
+func (s *Service) challengeAddress(tx *store.Tx, key *senderKey, owner address.Address, certificate *cert.Certificate) error {
+	message := s.buildMessage(owner, notice.FormatChallenge(owner))
 	message.MessageID, message.Headers = key.formatChallenge(owner, certificate), map[string]string{"Chat-Disposition-Notification-To": s.getSender().String()}
-	return message
-}
-
-// challengeAddresses challenges each address on this relay that certificate lists, except
-// subscriber and those in known. Each needs its own proof before it gets a drain.
-func (s *Service) challengeAddresses(tx *store.Tx, subscriber address.Address, certificate *cert.Certificate, known []address.Address) error {
-	for _, owner := range certificate.RelayList().Addresses {
-		if owner.Domain() != subscriber.Domain() || owner == subscriber || slices.Contains(known, owner) || !s.admitAnswer(subscriber) {
-			continue
-		}
-		key, err := s.getSenderKey(tx) // It is older than every subscription.
-		if err != nil {
-			return err
-		}
-		message := s.buildChallenge(key, owner, certificate, notice.FormatFurtherAddress(owner))
-		raw, err := key.encrypt(certificate, message)
-		if err != nil {
-			return nil //nolint:nilerr // One unusable key must not stop the postmaster.
-		}
-		challenge := s.buildEnvelope(raw, owner)
-		challenge.DeduplicationKey = []byte(message.MessageID) // Each subscribed address of the key gets the same list.
-		_, err = s.options.Queue.Append(tx, challenge, queue.Terms{})
-		if err := errors.Join(err, s.addCandidate(tx, owner, certificate)); err != nil {
-			return err
-		}
+	raw, err := key.encrypt(certificate, message)
+	if err != nil {
+		return nil //nolint:nilerr // One unusable key must not stop the postmaster.
 	}
-	return nil
+	return errors.Join(s.enqueueMail(tx, raw, owner), s.addCandidate(tx, owner, certificate))
 }
 
 func (k *senderKey) encrypt(recipient *cert.Certificate, message pgpmime.Message) ([]byte, error) {
@@ -166,24 +169,28 @@ func (s *Service) listProvedAddresses(key *senderKey, received *pgpmime.Received
 	return owners
 }
 
-// addSubscriber binds owner to certificate, which is proved to be theirs.
-func (s *Service) addSubscriber(tx *store.Tx, owner address.Address, certificate *cert.Certificate) error {
+// addSubscriber binds owner to certificate, which is proved to be theirs. isNew is false if they were bound already.
+func (s *Service) addSubscriber(tx *store.Tx, owner address.Address, certificate *cert.Certificate) (isNew bool, _ error) {
 	holder, found, err := s.options.Accounts.Get(tx, owner)
 	if err != nil || !found || !holder.IsReceiving() {
-		return err
+		return false, err
 	}
 	certificate = mergeCandidate(tx, owner, certificate)
-	candidates.removeCertificate(tx, owner)
-	stored, err := subscribers.loadCertificate(tx, owner)
-	if err == nil && stored != nil && stored.Fingerprint() == certificate.Fingerprint() {
-		return s.followSubscriber(tx, certificate)
+	if candidates.removeCertificate(tx, owner); subscribers.hasKey(tx, owner, certificate) {
+		return false, s.followSubscriber(tx, certificate)
 	}
 	subscribers.removeCertificate(tx, owner)
 	subscribers.saveCertificate(tx, owner, certificate)
 	if listed := certificate.RelayList().Addresses; len(listed) > 0 && !slices.Contains(listed, owner) {
-		return s.options.Drains.FollowRelayList(tx, owner, listed)
+		return true, s.options.Drains.FollowRelayList(tx, owner, listed)
 	}
-	return nil
+	return true, nil
+}
+
+// IsSubscriber reports whether the postmaster has a key of owner.
+func IsSubscriber(reader store.Reader, owner address.Address) (bool, error) {
+	_, found, err := reader.Get(subscribers.buildKey(owner))
+	return found, err
 }
 
 // followSubscriber applies a certificate to the accounts that are bound to its key.
@@ -207,7 +214,7 @@ func (s *Service) applyCertificate(tx *store.Tx, owner address.Address, certific
 	}
 	subscribers.saveCertificate(tx, owner, merged)
 	if list := merged.RelayList(); list.Version > stored.RelayList().Version && len(list.Addresses) > 0 && !merged.HasRevocation() {
-		return errors.Join(s.options.Drains.FollowRelayList(tx, owner, list.Addresses), s.challengeAddresses(tx, owner, merged, stored.RelayList().Addresses))
+		return s.options.Drains.FollowRelayList(tx, owner, list.Addresses)
 	}
 	return nil
 }

@@ -56,6 +56,8 @@ type Options struct {
 	// HandlePostmasterMail, if set, gets the submissions to [notice.Sender], which
 	// has no mailbox. An error defers the submission.
 	HandlePostmasterMail func(ctx context.Context, sender address.Address, data []byte) error
+	// MoveLinks, if set, adds the move link to refusals.
+	MoveLinks MoveLinks
 }
 
 // Server is one SMTP service. Its methods are safe for concurrent use.

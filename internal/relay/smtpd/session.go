@@ -47,6 +47,8 @@ type session struct {
 	isClosing      bool
 	login          address.Address
 	malformedCount int
+	// messageRefusal, unless nil, answers MAIL and ends the session of a retired account. login is then empty.
+	messageRefusal *reply
 	// unreadCommand is a line that ended a sequence of BDAT commands, or "".
 	unreadCommand string
 	// transaction is nil before MAIL.
@@ -169,7 +171,7 @@ func (s *session) runCommand(line string) {
 		s.malformedCount++
 	}
 	if err != nil && !s.isClosing {
-		s.addReply(s.convertError(err))
+		s.addReply(s.addMoveAdvice(s.convertError(err)))
 	}
 	// Accepted messages are limited by their recipients and by commit time.
 	if err != nil || !slices.Contains([]string{"MAIL", "RCPT", "DATA", "BDAT"}, verb) {
@@ -246,6 +248,9 @@ func (s *session) runMail(arguments string) error {
 	switch {
 	case !s.conn.HasTLS():
 		return replyNeedsTLS
+	case s.messageRefusal != nil:
+		s.closeWith(s.messageRefusal)
+		return nil
 	case !s.isGreeted || s.transaction != nil:
 		return newReply(503, "5.5.1 MAIL must follow EHLO, RSET or a message")
 	case err != nil:

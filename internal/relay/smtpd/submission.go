@@ -34,7 +34,7 @@ func (s *session) runAuth(arguments string) error {
 		return newReply(502, "5.5.1 this port has no authentication")
 	case !s.conn.HasTLS():
 		return replyNeedsTLS
-	case !s.isGreeted || s.login != "":
+	case !s.isGreeted || s.login != "" || s.messageRefusal != nil:
 		return newReply(503, "5.5.1 AUTH must follow EHLO, and can succeed once")
 	case !strings.EqualFold(mechanism, "PLAIN"):
 		return newReply(504, "5.5.4 the only mechanism is PLAIN")
@@ -60,7 +60,7 @@ func (s *session) logIn(userName, password string) error {
 	}
 	holder, err := s.Accounts.Login(s.ctx, login, password)
 	if err == nil && holder.State != account.Active {
-		err = s.Accounts.ExplainRetirement(s.ctx)
+		err = s.refuseRetired(holder)
 	}
 	switch {
 	case errors.Is(err, account.ErrDenied):
@@ -70,7 +70,9 @@ func (s *session) logIn(userName, password string) error {
 	case err != nil:
 		return err
 	}
-	s.ctx, s.login = s.Gate.ChargeAccount(s.ctx, holder), login
+	if s.messageRefusal == nil {
+		s.ctx, s.login = s.Gate.ChargeAccount(s.ctx, holder), login
+	}
 	s.addReply(newReply(235, "2.7.0 authenticated"))
 	return nil
 }

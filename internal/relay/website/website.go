@@ -1,5 +1,5 @@
-// Package website serves a relay's public pages: the landing page with its
-// invitation, and the autoconfiguration of mail clients.
+// Package website serves a relay's pages: the landing page with its invitation,
+// the page of a move link, and the autoconfiguration of mail clients.
 package website
 
 import (
@@ -22,6 +22,7 @@ import (
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/httpd"
+	"example.org/vostok/internal/relay/movelink"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -43,6 +44,8 @@ type Options struct {
 	Logger *slog.Logger
 	// GetSubscriptionLink returns the invitation to the relay's notices.
 	GetSubscriptionLink func(context.Context) (string, error)
+	// GetMoveOffer is [movelink.Service.GetOffer].
+	GetMoveOffer func(ctx context.Context, localToken string) (movelink.Offer, error)
 
 	IMAPPort, SubmissionPort int
 	// The limits that the landing page states.
@@ -119,6 +122,7 @@ func New(options Options) http.Handler {
 	}
 	mux.HandleFunc("GET /.well-known/autoconfig/mail/config-v1.1.xml", serveAutoconfig)
 	handleDocuments(mux, options)
+	handleMoveLinks(mux, options)
 	return mux
 }
 

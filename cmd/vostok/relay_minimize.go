@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"example.org/vostok/internal/bytesize"
+	"example.org/vostok/internal/relay/server"
+)
+
+// watchMinimizable returns a channel that is closed once running can become minimal, unless ctx ends first.
+func watchMinimizable(ctx context.Context, running *server.Server) <-chan struct{} {
+	isReady := make(chan struct{})
+	go func() {
+		if running.WaitUntilMinimizable(ctx) == nil {
+			close(isReady)
+		}
+	}()
+	return isReady
+}
+
+// minimizeAfterRun only logs a failure, after which the original runs again.
+func (c *relayCommands) minimizeAfterRun(ctx context.Context, logger *slog.Logger) {
+	summary, err := server.MinimizeInPlace(ctx, c.directory, server.MinimizeOptions{})
+	if err != nil {
+		logger.Error("cannot replace the relay with a minimal one", "error", err)
+		return
+	}
+	logger.Info("the shutdown is complete, and a minimal relay has replaced this one",
+		"accounts", summary.Accounts, "unfetched_messages", summary.Messages, "original", filepath.Join(c.directory, server.OriginalDirectoryName))
+}
+
+func (c *relayCommands) newMinimizeCommand() *cobra.Command {
+	var options server.MinimizeOptions
+	command := &cobra.Command{
+		Use:   "minimize [NEW_DIR]",
+		Short: "End a shutdown with a tiny relay that only tells returning users what to do",
+		Long: `End a shutdown with a tiny relay that only tells returning users what to do.
+
+Its accounts can log in, and find the notice and the chat that they never fetched.
+It accepts no mail and no sign-up. 'vostok relay run' does this by itself once the
+date has passed and stopping is safe; this command does not wait for that.
+
+The relay must be stopped. Without NEW_DIR, the minimal relay takes over its directory.
+The original keeps its data, but is sealed, and no longer starts.`,
+		Example: `  vostok relay minimize --dir /var/lib/vostok
+  vostok relay minimize --dir /var/lib/vostok /var/lib/vostok-closed`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			return requireArguments()(command, arguments[min(len(arguments), 1):])
+		},
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			var summary server.MinimizeSummary
+			var nextStep string
+			if len(arguments) == 0 {
+				summary, err = server.MinimizeInPlace(command.Context(), c.directory, options)
+				nextStep = fmt.Sprintf("The original is sealed in %s. Start the minimal relay: vostok relay run --dir %s", filepath.Join(c.directory, server.OriginalDirectoryName), c.directory)
+			} else if err = server.ResumeMinimization(c.directory); err == nil {
+				summary, err = server.Minimize(command.Context(), c.directory, arguments[0], options)
+				nextStep = "The original is sealed. Copy the new directory to the machine that keeps the domain, and run: vostok relay run --dir " + arguments[0]
+			}
+			if errors.Is(err, server.ErrQueueNotEmpty) {
+				return addHint(err, "run the relay until 'vostok relay status' shows none, or give them up with --discard-queue")
+			} else if err != nil {
+				return err
+			}
+			return c.app.printResult(summary, func(w io.Writer) {
+				fmt.Fprintf(w, "Accounts: %d. Unfetched messages: %d (%s).\n", summary.Accounts, summary.Messages, bytesize.Format(summary.Bytes))
+				if summary.DamagedMessages > 0 {
+					fmt.Fprintf(w, "Damaged messages, each replaced by a notice: %d.\n", summary.DamagedMessages)
+				}
+				if summary.QueuedDeliveries > 0 || summary.UnfinishedChanges > 0 {
+					fmt.Fprintf(w, "Not sent: %d queued deliveries and %d relay changes.\n", summary.QueuedDeliveries, summary.UnfinishedChanges)
+				}
+				fmt.Fprintln(w, nextStep)
+			})
+		},
+	}
+	command.Flags().BoolVar(&options.DiscardsQueue, "discard-queue", false, "give up the mail and the updates that wait for other relays")
+	return command
+}

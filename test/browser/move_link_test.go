@@ -1,0 +1,34 @@
+package browser
+
+import (
+	"html"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.org/vostok/relay/relaytest"
+)
+
+func TestMovePageOffersTheSuggestedRelayUntilItIsUsed(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	login := relays.CreateAccount(0)
+	announceShutdown(t, relays)
+	url := relaytest.FindMoveLink(relays.FetchQuotaLines(login))
+	offer := renderPage(t, relays, "move-phone", url, phoneWidth)
+	requireRightMargin(t, offer.screenshot)
+	offer.requireTexts("shuts down on 4 March 2099", login.Address.String(), ">Add relay2.test</a>")
+	link := html.UnescapeString(regexp.MustCompile(`dcaccount:[^"]+`).FindString(offer.document))
+	if code, _ := runProgram(t, "zbarimg", "--quiet", "--raw", offer.screenshot); strings.TrimSpace(code) != link {
+		t.Errorf("the QR code on the screen reads %q, expected %q", code, link)
+	}
+
+	current, err := relaytest.SignUpWithLink(t.Context(), relays.Network(), link)
+	requireNoError(t, err)
+	relays.FetchMail(current)
+	relays.WaitUntil("the drain has started", func() bool { return relays.GetStatus(0).Drains == 1 })
+	used := renderPage(t, relays, "move-used-phone", url, phoneWidth)
+	if used.requireTexts("This link no longer works"); strings.Contains(used.document, "dcaccount:") {
+		t.Error("the page of a used link still offers a relay")
+	}
+}
