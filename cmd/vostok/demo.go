@@ -28,11 +28,12 @@ func newDemoCommand(app *application) *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(app.stderr, `%d users chat on %d relays, which run as processes on this machine.
-relay1.test is shutting down, so its users move. Some contacts are offline, miss
-the move and still write to the old addresses. Updates are held for %v here,
-instead of 12 minutes.
+The operator of relay1.test announces its shutdown, and suggests two other relays.
+No user types a command: their devices move by themselves, over %v here instead
+of 48 hours. Some contacts are offline, miss the move and still write to the old
+addresses. Updates are held for %v, instead of 12 minutes.
 
-`, settings.Accounts.Count, settings.Relays.Count, settings.Timers.Hold)
+`, settings.Accounts.Count, settings.Relays.Count, settings.FindAutomaticWave().Duration, settings.Timers.Hold)
 			display := newProgressDisplay(app.stderr)
 			result, err := run.Run(command.Context(), settings, run.Options{
 				OnProgress: func(progress run.Progress) { showDemoProgress(display, progress) },
@@ -54,7 +55,7 @@ func showDemoProgress(display *progressDisplay, progress run.Progress) {
 	title := map[run.Phase]string{
 		run.PhaseRelays:   "Starting the relays",
 		run.PhaseProfiles: "Creating the users",
-		run.PhaseSchedule: "Users move and chat",
+		run.PhaseSchedule: "Devices move, and users chat",
 		run.PhaseSettle:   "Waiting for empty queues",
 		run.PhaseAudit:    "Offline contacts return",
 		run.PhaseCheck:    "Checking the five promises",
@@ -70,8 +71,8 @@ func showDemoProgress(display *progressDisplay, progress run.Progress) {
 }
 
 func printDemoResult(w io.Writer, result *report.Report) {
-	fmt.Fprintf(w, "\n%d users moved, and each of their %d contacts has the new address.\n",
-		result.Counters[check.CounterMovers], result.Promises.Reach.Checked)
+	fmt.Fprintf(w, "\n%d users moved automatically, and each of their %d contacts has the new address.\n",
+		result.Counters[check.CounterAutomaticMoves], result.Promises.Reach.Checked)
 	fmt.Fprintf(w, "%d messages went to old addresses, and each arrived exactly once.\n\n", result.Counters[check.CounterChatViaOldAddress])
 	for _, promise := range result.Promises.List() {
 		if promise.Checked > 0 {

@@ -103,11 +103,10 @@ func (m *autoMover) reconcile(ctx context.Context) (next time.Time, err error) {
 		}
 	}
 	for _, decision := range decisions {
-		// Whatever is still due waits for a connection or for a newer report.
-		postponedUntil := m.Clock.Now().Add(refreshLoginTimeout)
-		next = clock.Earliest(next, slices.MaxFunc([]time.Time{decision.AskAt, postponedUntil}, time.Time.Compare))
+		// A request that is still due waits for its connection.
+		next = clock.Earliest(next, slices.MaxFunc([]time.Time{decision.AskAt, m.Clock.Now().Add(refreshLoginTimeout)}, time.Time.Compare))
 		if decision.IsPossible() {
-			next = clock.Earliest(next, slices.MaxFunc([]time.Time{decision.StartAt, m.retryAt, postponedUntil}, time.Time.Compare))
+			next = clock.Earliest(next, slices.MaxFunc([]time.Time{decision.StartAt, m.retryAt}, time.Time.Compare))
 		}
 	}
 	return next, nil
@@ -129,6 +128,8 @@ func (m *autoMover) makeDueMoves(ctx context.Context, decisions []automove.Decis
 	for _, decision := range due {
 		failure := m.replaceAddress(ctx, decision.Address)
 		if failure == nil || errors.Is(failure, errNotDue) || errors.Is(failure, move.ErrAlreadyReplaced) {
+			// The pause bounds the rate of attempts if the address stays, as on a full disk.
+			m.retryAt = m.Clock.Now().Add(profile.RetryBackoff.Initial)
 			continue
 		}
 		if ctx.Err() != nil {
