@@ -68,7 +68,7 @@ your other devices have stored since the backup.`,
 			if restoreOptions.Passphrase, err = app.readPassphrase(passphrasePath, false); err != nil {
 				return err
 			}
-			return app.createProfile(func(directory string, options client.Options) (*client.Client, error) {
+			return app.createProfile(false, func(directory string, options client.Options) (*client.Client, error) {
 				device, err := client.Restore(command.Context(), directory, backup, restoreOptions, options)
 				switch {
 				case errors.Is(err, client.ErrProfileExists):

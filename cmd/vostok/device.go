@@ -57,7 +57,7 @@ func newDeviceImportCommand(app *application) *cobra.Command {
 				return err
 			}
 			defer linkFile.Close()
-			return app.createProfile(func(directory string, options client.Options) (*client.Client, error) {
+			return app.createProfile(false, func(directory string, options client.Options) (*client.Client, error) {
 				device, err := client.ImportDevice(command.Context(), directory, linkFile, name, options)
 				if errors.Is(err, client.ErrProfileExists) {
 					err = addHint(err, "import into a new profile, with --profile DIR")

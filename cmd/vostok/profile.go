@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 )
 
@@ -68,16 +69,25 @@ func (app *application) runWithProfile(body func(*cobra.Command, *client.Client,
 	}
 }
 
+// secondAddressDisclosure says what a second address reveals.
+const secondAddressDisclosure = `The operator of that relay sees your IP address, who writes to you and when, the size
+of each message, and the recipients of what you send through it, but no content.`
+
 func newInitCommand(app *application) *cobra.Command {
 	var name string
+	var singleAddress bool
 	command := &cobra.Command{
-		Use:     "init RELAY",
-		Short:   "Create a profile and an address on a relay",
+		Use:   "init RELAY",
+		Short: "Create a profile and an address on a relay",
+		Long: `Create a profile and an address on RELAY. If RELAY names partner relays, also create
+a second address on one of them, so that mail still arrives if RELAY fails.
+
+` + secondAddressDisclosure,
 		Example: "  vostok init relay.example.org --name Alice",
 		Args:    requireArguments("RELAY"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return app.createProfile(func(directory string, options client.Options) (*client.Client, error) {
-				options.Name = name
+			return app.createProfile(true, func(directory string, options client.Options) (*client.Client, error) {
+				options.Name, options.SingleAddress = name, singleAddress
 				device, err := client.Create(command.Context(), directory, arguments[0], options)
 				if errors.Is(err, client.ErrProfileExists) {
 					err = addHint(err, "change relays with 'vostok move RELAY', or create another profile with --profile DIR")
@@ -89,12 +99,13 @@ func newInitCommand(app *application) *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&name, "name", "", "the `NAME` that your contacts see")
+	command.Flags().BoolVar(&singleAddress, "single-address", false, "create no second address on a partner relay")
 	return command
 }
 
 // createProfile calls create with the directory and the options that the global
 // flags select, and prints the identity of the new profile.
-func (app *application) createProfile(create func(directory string, options client.Options) (*client.Client, error)) error {
+func (app *application) createProfile(isNewAccount bool, create func(directory string, options client.Options) (*client.Client, error)) error {
 	directory, options, err := app.getProfileSettings()
 	if err != nil {
 		return err
@@ -103,11 +114,12 @@ func (app *application) createProfile(create func(directory string, options clie
 	if err != nil {
 		return err
 	}
-	return errors.Join(app.printIdentity(device), device.Close())
+	return errors.Join(app.printIdentity(device, isNewAccount), device.Close())
 }
 
-// printIdentity prints the newest address and the fingerprint of a profile.
-func (app *application) printIdentity(device *client.Client) error {
+// printIdentity prints the addresses and the fingerprint of a profile. The second address of a
+// new account is on a relay that the user has not chosen, so it also explains that one.
+func (app *application) printIdentity(device *client.Client, isNewAccount bool) error {
 	addresses, err := device.ListAddresses()
 	if err != nil {
 		return err
@@ -115,8 +127,20 @@ func (app *application) printIdentity(device *client.Client) error {
 	result := struct {
 		Address     client.Address     `json:"address"`
 		Fingerprint client.Fingerprint `json:"fingerprint"`
-	}{addresses[0], device.Fingerprint()}
+		Addresses   []client.Address   `json:"addresses"`
+		Note        string             `json:"note,omitempty"`
+	}{Address: addresses[0], Fingerprint: device.Fingerprint(), Addresses: addresses}
+	if isNewAccount && len(addresses) > 1 {
+		result.Note = fmt.Sprintf("Your second address keeps you reachable if %s fails. It is on its partner %s.\n%s\n"+
+			"To have only one address: vostok address remove %s", addresses[0].Domain(), addresses[1].Domain(), secondAddressDisclosure, addresses[1])
+	}
 	return app.printResult(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Address:     %s\nFingerprint: %s\n", result.Address, result.Fingerprint)
+		if len(addresses) > 1 {
+			fmt.Fprintf(w, "Also:        %s\n", address.Join(addresses[1:], ", "))
+		}
+		if result.Note != "" {
+			fmt.Fprintf(w, "\n%s\n", result.Note)
+		}
 	})
 }

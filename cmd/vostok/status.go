@@ -84,6 +84,9 @@ func printStatus(w io.Writer, status client.Status) {
 		}
 		printField("Draining", "%s", description)
 	}
+	if relays := status.SecondAddressRelays; len(relays) > 0 {
+		printField("Hint", "a second address keeps you reachable if your relay fails: 'vostok address add RELAY' on one of its partners (%s)", strings.Join(relays, ", "))
+	}
 }
 
 func describePending(contact client.PendingContact) string {

@@ -6,18 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
 )
 
-// Create generates a key, creates an address on relay, and stores both in a new
-// profile in directory. relay is a domain, a URL or a dcaccount: link. Only the
-// user can read the profile's files.
+// Create is the function of package client.
 func Create(ctx context.Context, directory, relay string, options profile.Options) (*Client, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil {
@@ -34,11 +34,10 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 	requestContext, cancel := context.WithTimeout(ctx, profile.APITimeout)
 	defer cancel()
 	info, isStock, err := c.Moves.CreateAddress(requestContext, login, api.SignUpLink(relay), c.DeviceID)
-	c.HTTPTransport.CloseIdleConnections()
+	defer c.HTTPTransport.CloseIdleConnections()
 	if err != nil {
 		return nil, fmt.Errorf("create an address on %s: %w", domain, err)
 	}
-	login = *info.Login
 	// The earlier of two clocks: a key or a version that is dated too early
 	// does no harm, but one dated too late cannot be superseded.
 	now := c.Clock.Now()
@@ -48,25 +47,42 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 	if c.Identity, err = cert.Generate(rand.Reader, now); err != nil {
 		return nil, err
 	}
-	err = c.CreateStore(ctx, directory, func(tx *store.Tx) error {
-		mailboxes := []store.Mailbox{{Address: login.Address, Password: login.Password}}
-		candidates := c.Records.NewCandidates()
-		if candidates.Suggested = info.RecordRelays; !isStock {
-			candidates.Own = []string{domain}
+	signUps := []signUp{{info, isStock, c.Clock.Now()}}
+	if partners := listPartners(domain, info); len(partners) > 0 && !options.SingleAddress {
+		if second, err := c.createSecondAddress(ctx, partners); err != nil {
+			c.Logger.Warn("no partner relay has created a second address", "error", err)
+		} else {
+			signUps = append(signUps, second)
 		}
-		var flagged []address.Address
-		if info.AnswersQueries {
-			flagged = append(flagged, login.Address)
-		}
-		if err := c.Records.InitializeAccount(tx, mailboxes, announce.DrawRecordRelays(candidates), uint32(now.Unix()), flagged...); err != nil {
-			return err
-		}
-		return tx.SetAcknowledgedCursor(login.Address, store.Cursor{}, c.Clock.Now())
-	})
-	if err != nil {
+	}
+	// The first account exists, so the end of ctx must not discard it.
+	if err := c.CreateStore(context.WithoutCancel(ctx), directory, func(tx *store.Tx) error { return c.saveFirstAddresses(tx, signUps, now) }); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+// saveFirstAddresses stores the account, whose relay list has the order of signUps and the version created.
+func (c *Client) saveFirstAddresses(tx *store.Tx, signUps []signUp, created time.Time) error {
+	var mailboxes []store.Mailbox
+	var flagged []address.Address
+	candidates := c.Records.NewCandidates()
+	for _, added := range signUps {
+		login := added.info.Login
+		mailboxes = append(mailboxes, store.Mailbox{Address: login.Address, Password: login.Password})
+		if candidates.Suggested = append(candidates.Suggested, added.info.RecordRelays...); !added.isStock {
+			candidates.Own = append(candidates.Own, login.Address.Domain())
+		}
+		if added.info.AnswersQueries {
+			flagged = append(flagged, login.Address)
+		}
+	}
+	err := c.Records.InitializeAccount(tx, mailboxes, announce.DrawRecordRelays(candidates), uint32(created.Unix()), flagged...)
+	for _, added := range signUps {
+		mailbox := added.info.Login.Address
+		err = errors.Join(err, tx.SetAcknowledgedCursor(mailbox, store.Cursor{}, c.Clock.Now()), automove.RecordInfo(tx, mailbox.Domain(), added.info, added.at))
+	}
+	return err
 }
 
 // Open opens the profile in directory, without using the network.

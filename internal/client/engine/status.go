@@ -53,6 +53,9 @@ type Status struct {
 	RecordRelays []string `json:"record_relays"`
 	// Shutdowns are the notices from the relays of the current addresses.
 	Shutdowns []ShutdownNotice `json:"shutdowns,omitempty"`
+	// SecondAddressRelays are the partners of the user's relay, if the user has only one address.
+	// Only GetStatus sets it.
+	SecondAddressRelays []string `json:"second_address_relays,omitempty"`
 	// AutoMoves is the result of ListAutoMoves.
 	AutoMoves []automove.Move `json:"auto_moves,omitempty"`
 	// Relays has an entry for each current address, and Pending for each contact who lacks
@@ -130,6 +133,8 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	var inspectErr error
 	var inspector sync.WaitGroup
 	inspector.Go(func() { inspected, inspectErr = c.inspectRelays(ctx, requestCtx) })
+	var secondAddressRelays []string
+	inspector.Go(func() { secondAddressRelays = c.fetchSecondAddressRelays(requestCtx) })
 	view, err := c.Moves.GetProgressAfter(requestCtx, true, inspector.Wait)
 	inspector.Wait()
 	if err := cmp.Or(err, inspectErr); err != nil {
@@ -143,7 +148,7 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 	if c.adoptSiblingMove(ctx, status) {
 		return c.GetStatus(ctx)
 	}
-	status.Problem = cmp.Or(c.describeDiskProblem(), status.Problem)
+	status.Problem, status.SecondAddressRelays = cmp.Or(c.describeDiskProblem(), status.Problem), secondAddressRelays
 	status.Pending, err = profile.Read(c.Profile, func(tx *store.Tx) ([]PendingContact, error) { return listPendingContacts(tx, view) })
 	return status, err
 }

@@ -41,6 +41,8 @@ func LoadNetwork(path string) (*Network, error) { return network.Load(path) }
 type Options struct {
 	// Name is the user's display name. Only Create and Seed read it.
 	Name string
+	// SingleAddress keeps Create from adding a second address on a partner relay.
+	SingleAddress bool
 	// Network defaults to the internet.
 	Network *Network
 	// Clock defaults to the clock of Network.

@@ -1,0 +1,77 @@
+package engine
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"testing"
+
+	"example.org/vostok/internal/client/automove"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+// createOnFirstRelay returns a new device, and the domains of its addresses.
+func createOnFirstRelay(ctx context.Context, t *testing.T, relays *relaytest.Network, options profile.Options) (*Client, []string) {
+	t.Helper()
+	options.Network = relays.Network()
+	device, err := Create(ctx, t.TempDir(), relays.Domain(0), options)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, device.Close()) })
+	addresses, err := device.ListAddresses()
+	requireNoError(t, err)
+	return device, listDomains(addresses)
+}
+
+func TestCreateAddsAnAddressOnThePartnerThatAccepts(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 4, relaytest.Options{HasPartners: true})
+	relays.Stop(1)
+	_, err := relays.Server(2).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: relays.Clock().Now().AddDate(0, 2, 0)})
+	requireNoError(t, err)
+	device, domains := createOnFirstRelay(t.Context(), t, relays, profile.Options{})
+	if expected := []string{"relay1.test", "relay4.test"}; !slices.Equal(domains, expected) {
+		t.Fatalf("addresses are on %q, expected %q", domains, expected)
+	}
+	remembered, err := profile.Read(device.Profile, automove.LoadRelays)
+	requireNoError(t, err)
+	if len(remembered["relay1.test"].Partners) != 3 || len(remembered["relay4.test"].Partners) != 3 {
+		t.Errorf("the device remembers %+v, expected three partners of each of its relays", remembered)
+	}
+	requireNoError(t, device.Sync(t.Context()))
+	if status, err := device.GetStatus(t.Context()); err != nil || status.Problem != "" || status.WaitingFor != "" || status.SecondAddressRelays != nil {
+		t.Errorf("GetStatus = %+v, %v; expected no problem, no change to announce and no hint", status, err)
+	}
+}
+
+func TestProfileWithASingleAddressGetsOnlyAHint(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 3, relaytest.Options{HasPartners: true})
+	device, _ := createOnFirstRelay(t.Context(), t, relays, profile.Options{SingleAddress: true})
+	requireNoError(t, device.Sync(t.Context()))
+	status, err := device.GetStatus(t.Context())
+	if err != nil || len(status.Addresses) != 1 || !slices.Equal(status.SecondAddressRelays, []string{"relay2.test", "relay3.test"}) {
+		t.Errorf("GetStatus = %+v, %v; expected one address and both partners", status, err)
+	}
+}
+
+func TestCreateKeepsTheFirstAddressIfItIsInterruptedWhileAPartnerHangs(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{HasPartners: true})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	device, domains := createOnFirstRelay(ctx, t, relays, profile.Options{WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
+		return transportFunc(func(request *http.Request) (*http.Response, error) {
+			if request.URL.Host == "relay2.test" && ctx.Err() == nil {
+				cancel()
+				return nil, ctx.Err()
+			}
+			return next.RoundTrip(request)
+		})
+	}})
+	if !slices.Equal(domains, []string{"relay1.test"}) {
+		t.Errorf("addresses are on %q, expected relay1.test", domains)
+	}
+	requireNoError(t, device.Sync(t.Context()))
+}
