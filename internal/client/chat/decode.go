@@ -31,7 +31,7 @@ var ErrUnverified = errors.New("message has no valid signature by a known key")
 // IncomingMail is a fetched mail after the work that needs no transaction.
 type IncomingMail struct {
 	fetch.Message
-	// Received is nil if Err is set, for a report, and for the receipt of an
+	// Received is nil if Err or IsCopy is set, for a report, and for the receipt of an
 	// announcement.
 	Received *pgpmime.Received
 	// Report is set for a delivery status notification.
@@ -102,7 +102,7 @@ func (c *Service) decodeAlone(first IncomingMail) (incoming IncomingMail, err er
 
 func (c *Service) decodeMail(message fetch.Message, options pgpmime.DecryptOptions) IncomingMail {
 	incoming := IncomingMail{Message: message}
-	if incoming.Err = message.Err; incoming.Err != nil {
+	if incoming.Err = message.Err; incoming.Err != nil || message.IsCopy {
 		return incoming
 	}
 	if incoming.Received, incoming.Err = pgpmime.DecryptWithOptions(c.Identity, message.Raw, options); incoming.Err == nil {

@@ -53,6 +53,8 @@ type Client struct {
 	hasRestoredRelay atomic.Bool
 	// unstoredSizes has the size of the unstoredMail of each address.
 	unstoredSizes sync.Map
+	// largeDownloads has a channel by pgpmime.HeadDigest, which is closed when that download has ended.
+	largeDownloads sync.Map
 	// needsSurvey is set by each new connection, because the relay may have been restored.
 	needsSurvey atomic.Bool
 	// refreshedAt is the real time at which the last refresh that read a mailbox ended.

@@ -168,7 +168,11 @@ func (c *Client) fetchNewMail(ctx context.Context, reader *mailboxReader) (size 
 		return 0, err
 	}
 	hasGap := false
-	err = reader.Fetch(ctx, reader.lastUID, func(batch []fetch.Message) error {
+	copies := &copyFilter{client: c, remainingWait: maxCopyWait}
+	defer copies.releaseClaim()
+	isCopy := func(head []byte) (bool, error) { return copies.isCopy(ctx, head) }
+	err = reader.FetchFiltered(ctx, reader.lastUID, isCopy, func(batch []fetch.Message) error {
+		defer copies.releaseClaim()
 		if err := c.receiveBatch(ctx, reader.owner, reader.UIDValidity(), batch); err != nil {
 			return err
 		}

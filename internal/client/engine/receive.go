@@ -20,7 +20,9 @@ import (
 // receiveBatch stores the effects of batch, which is sorted by UID.
 func (c *Client) receiveBatch(ctx context.Context, mailbox profile.Address, uidValidity uint32, batch []fetch.Message) error {
 	for _, message := range batch {
-		c.Emit(profile.MessageDownloaded{Mailbox: mailbox, UID: message.UID, Raw: message.Raw, ArrivedAt: message.ArrivedAt})
+		if !message.IsCopy {
+			c.Emit(profile.MessageDownloaded{Mailbox: mailbox, UID: message.UID, Raw: message.Raw, ArrivedAt: message.ArrivedAt})
+		}
 	}
 	return c.Chat.DecodeBatch(batch, func(mails []chat.IncomingMail) error { return c.storeMails(ctx, mailbox, uidValidity, mails) })
 }
@@ -56,7 +58,13 @@ func (c *Client) applyMails(tx *store.Tx, mailbox profile.Address, uidValidity u
 		tx.OnCommit(func() {
 			c.Emit(profile.MessageFetched{Mailbox: mailbox, UIDValidity: uidValidity, UID: incoming.UID, Raw: incoming.Raw, Err: incoming.Err})
 		})
+		if incoming.IsCopy {
+			continue
+		}
 		if err := c.applyMail(tx, mailbox, incoming); err != nil {
+			return err
+		}
+		if err := recordLargeMail(tx, incoming); err != nil {
 			return err
 		}
 		if incoming.Err != nil {

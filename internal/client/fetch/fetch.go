@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 const (
@@ -39,8 +41,10 @@ var (
 // Message is one message of the mailbox.
 type Message struct {
 	UID uint32
-	// Raw is nil if Err is set.
+	// Raw is nil if Err or IsCopy is set.
 	Raw []byte
+	// IsCopy means that the CopyFilter has recognized the message.
+	IsCopy bool
 	// ArrivedAt is when the mailbox got the message, by the relay's clock.
 	ArrivedAt time.Time
 	// IsAcknowledged means that one of the user's devices had stored the message before this session.
@@ -49,9 +53,17 @@ type Message struct {
 	IsUnacknowledged bool
 	// Err says why the message can never be downloaded.
 	Err error
-	// prefix is the start of a message whose Err is set, if the relay can read that.
+	// prefix is the start of a message without Raw, if the relay can read that.
 	prefix []byte
 }
+
+// CopyFilter reports whether the large message that starts with head need not be downloaded. head has
+// pgpmime.HeadSize bytes, unless the relay misbehaves.
+type CopyFilter func(head []byte) (isCopy bool, err error)
+
+// IsLarge reports whether a CopyFilter would be asked about a copy of the downloaded message. The
+// fields that relays add can make that copy longer.
+func (m Message) IsLarge() bool { return len(m.Raw) > maxSmallSize-pgpmime.HeadSize }
 
 // ComputeDigest identifies a message by its first bytes and its arrival, since a relay that has
 // lost a message can receive it again. The result is empty if the first bytes are unreadable.
@@ -79,10 +91,12 @@ func (l *listing) add(data fetchData) error {
 	if len(l.entries) == maxListedCount {
 		return fmt.Errorf("mailbox has more than %d new messages", maxListedCount)
 	}
-	if (data.isPartial && len(data.Raw) > maxSmallSize) || l.bodySize >= maxBatchSize {
+	if l.bodySize >= maxBatchSize {
 		data.Raw = nil
+	} else if data.isPartial && len(data.Raw) > maxSmallSize {
+		data.Raw, data.prefix = nil, slices.Clone(data.Raw[:pgpmime.HeadSize])
 	}
-	l.entries, l.bodySize = append(l.entries, data), l.bodySize+len(data.Raw)
+	l.entries, l.bodySize = append(l.entries, data), l.bodySize+len(data.Raw)+len(data.prefix)
 	return nil
 }
 
@@ -118,9 +132,9 @@ func (s *Session) download(ctx context.Context, uids []uint32, items string) (ma
 	return found, nil
 }
 
-// downloadPrefix returns what ComputeDigest needs of the message with the given UID.
-func (s *Session) downloadPrefix(ctx context.Context, uid uint32) (message Message, exists bool, err error) {
-	found, err := s.download(ctx, []uint32{uid}, fmt.Sprintf("INTERNALDATE BODY.PEEK[]<0.%d>", digestPrefixSize))
+// downloadPrefix returns the first size bytes of the message with the given UID.
+func (s *Session) downloadPrefix(ctx context.Context, uid uint32, size int) (message Message, exists bool, err error) {
+	found, err := s.download(ctx, []uint32{uid}, fmt.Sprintf("INTERNALDATE BODY.PEEK[]<0.%d>", size))
 	if hasCode(err, "CORRUPTION") {
 		return Message{}, true, nil
 	}
@@ -135,7 +149,7 @@ func (s *Session) CheckCursor(ctx context.Context, uidValidity, uid uint32, dige
 	if uidNext := readLocked(s, &s.uidNext); uidValidity != s.UIDValidity() || (uidNext != 0 && uid >= uidNext) {
 		return false, nil
 	}
-	message, exists, err := s.downloadPrefix(ctx, uid)
+	message, exists, err := s.downloadPrefix(ctx, uid, digestPrefixSize)
 	actual := message.ComputeDigest()
 	// Earlier releases stored the digest without the arrival.
 	withoutArrival, _, _ := strings.Cut(actual, "@")
@@ -183,20 +197,25 @@ func (s *Session) listNewMessages(ctx context.Context, afterUID, lastUID uint32)
 // Fetch passes every message with a UID above afterUID to consume, in batches and in ascending
 // order of UID. It stops at the first error of consume. afterUID must not decrease between calls.
 func (s *Session) Fetch(ctx context.Context, afterUID uint32, consume func([]Message) error) error {
+	return s.FetchFiltered(ctx, afterUID, nil, consume)
+}
+
+// FetchFiltered is Fetch, but asks filter, unless that is nil, before it downloads a large message.
+func (s *Session) FetchFiltered(ctx context.Context, afterUID uint32, filter CopyFilter, consume func([]Message) error) error {
 	s.lastUID = max(s.lastUID, afterUID)
 	if backlogEnd := s.GetLastAssignedUID(); !s.hasFetched && s.selectedCount > pageSize {
 		for afterUID < backlogEnd {
 			pageEnd := afterUID + min(backlogEnd-afterUID, pageSize)
-			if err := s.fetchRange(ctx, afterUID, pageEnd, consume); err != nil {
+			if err := s.fetchRange(ctx, afterUID, pageEnd, filter, consume); err != nil {
 				return err
 			}
 			afterUID = pageEnd
 		}
 	}
-	return s.fetchRange(ctx, afterUID, math.MaxUint32, consume)
+	return s.fetchRange(ctx, afterUID, math.MaxUint32, filter, consume)
 }
 
-func (s *Session) fetchRange(ctx context.Context, afterUID, lastUID uint32, consume func([]Message) error) error {
+func (s *Session) fetchRange(ctx context.Context, afterUID, lastUID uint32, filter CopyFilter, consume func([]Message) error) error {
 	entries, err := s.listNewMessages(ctx, afterUID, lastUID)
 	for len(entries) > 0 && err == nil {
 		// A large message is a batch of its own.
@@ -204,12 +223,30 @@ func (s *Session) fetchRange(ctx context.Context, afterUID, lastUID uint32, cons
 		for ; entries[0].size <= maxSmallSize && length < min(len(entries), maxBatchMessages) && size < maxBatchSize && entries[length].size <= maxSmallSize; length++ {
 			size += entries[length].size
 		}
+		if err = s.applyFilter(ctx, &entries[0], filter); err != nil {
+			break
+		}
 		if err = s.consumeBatch(ctx, entries[:length], consume); err == nil {
 			s.lastUID = entries[length-1].UID
 		}
 		clear(entries[:length])
 		entries = entries[length:]
 	}
+	return err
+}
+
+// applyFilter sets entry.IsCopy.
+func (s *Session) applyFilter(ctx context.Context, entry *fetchData, filter CopyFilter) (err error) {
+	if filter == nil || entry.Raw != nil || entry.size <= maxSmallSize || entry.size > MaxMessageSize {
+		return nil
+	}
+	if entry.prefix == nil {
+		start, _, err := s.downloadPrefix(ctx, entry.UID, pgpmime.HeadSize)
+		if entry.prefix = start.prefix; err != nil {
+			return err
+		}
+	}
+	entry.IsCopy, err = filter(entry.prefix)
 	return err
 }
 
@@ -226,7 +263,7 @@ func (s *Session) consumeBatch(ctx context.Context, entries []fetchData, consume
 		batch[index].IsUnacknowledged = hasCursors && message.UID > acknowledgedUID
 		// The cursor needs a digest at every message.
 		if message.Err != nil {
-			start, _, err := s.downloadPrefix(ctx, message.UID)
+			start, _, err := s.downloadPrefix(ctx, message.UID, digestPrefixSize)
 			if err != nil {
 				return err
 			}
@@ -243,7 +280,7 @@ func (s *Session) consumeBatch(ctx context.Context, entries []fetchData, consume
 func (s *Session) completeBatch(ctx context.Context, entries []fetchData) (batch []Message, err error) {
 	var missing []uint32
 	for _, entry := range entries {
-		if entry.Raw == nil {
+		if entry.Raw == nil && !entry.IsCopy {
 			missing = append(missing, entry.UID)
 		}
 	}
@@ -259,7 +296,7 @@ func (s *Session) completeBatch(ctx context.Context, entries []fetchData) (batch
 	}
 	for index, entry := range entries {
 		switch data, isFound := found[entry.UID]; {
-		case entry.Raw != nil:
+		case entry.Raw != nil || entry.IsCopy:
 		case isFound && data.Raw == nil:
 			entry.Err = errTooLarge
 		case isFound:

@@ -32,7 +32,8 @@ type MessageFetched struct {
 	Mailbox     Address
 	UIDValidity uint32
 	UID         uint32
-	// Raw is the mail as the relay served it.
+	// Raw is the mail as the relay served it. It is nil for a large mail that was not
+	// downloaded, because the device has stored another copy.
 	Raw []byte
 	// Err says why the mail was unusable, and is nil otherwise.
 	Err error

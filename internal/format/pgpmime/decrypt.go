@@ -79,7 +79,9 @@ type Received struct {
 	// SignatureError is the reason for KindUnverified.
 	SignatureError error
 
-	signature *packet.Signature
+	signature      *packet.Signature
+	announcedKeyID uint64
+	keyPacketBytes int
 }
 
 // CheckSender fails if stored, which is Sender merged with what else is known of
@@ -155,7 +157,10 @@ func DecryptWithOptions(identity *cert.Identity, raw []byte, options DecryptOpti
 	if received, err = readPlaintext(packets, envelope.header, search, options.VerifiesReports); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadableContent, err)
 	}
-	received.KeyPacketCount = len(envelope.keyPackets)
+	received.KeyPacketCount, received.announcedKeyID = len(envelope.keyPackets), search.announcedKeyID
+	for _, keyPacket := range envelope.keyPackets {
+		received.keyPacketBytes += len(keyPacket.Raw)
+	}
 	return received, nil
 }
 

@@ -44,6 +44,7 @@ type signedContent struct {
 	// isCanonicalized is set for the content of multipart/signed, which is signed
 	// with CRLF line ends whatever the type of the signature.
 	isCanonicalized bool
+	announcedKeyID  uint64
 }
 
 func (s *signedContent) readPackets(data []byte, allowCompression bool) error {
@@ -60,7 +61,9 @@ func (s *signedContent) readPackets(data []byte, allowCompression bool) error {
 			err = s.readCompressed(next)
 		case next.Tag == pgppacket.TagSignature:
 			s.readSignature(next)
-		case next.Tag != pgppacket.TagOnePassSignature && next.Tag != pgppacket.TagPadding && next.Tag != pgppacket.TagMarker:
+		case next.Tag == pgppacket.TagOnePassSignature:
+			s.readOnePassSignature(next)
+		case next.Tag != pgppacket.TagPadding && next.Tag != pgppacket.TagMarker:
 			err = fmt.Errorf("unexpected packet of type %d", next.Tag)
 		}
 		if err != nil {
