@@ -12,8 +12,8 @@ import (
 const (
 	// NoFault is the key in Summary.FaultEffects of the delays and repeats without a fault on their path.
 	NoFault = "none"
-	// HostLossKind is the kind and the key of the loss of a host. Its events have no flags,
-	// because a pair that fails with a lost host is not judged.
+	// HostLossKind is the kind and the key of the loss of a host. Its events are no outages,
+	// because a pair that fails with a lost host is not judged. NeverUndone marks a lost relay.
 	HostLossKind = "host_lost"
 	// aftermath is how long a fault leaves a backlog and broken connections behind.
 	aftermath = 30 * time.Second

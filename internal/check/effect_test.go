@@ -75,6 +75,32 @@ func TestFaultOfAnotherHostsClientProcessDelaysChat(t *testing.T) {
 	}
 }
 
+func TestUpdateThatStillWaitsForLostRecordRelaysIsNotJudged(t *testing.T) {
+	// The hold ends at 13 minutes, and the holder must have given up on a majority 9 minutes later.
+	for _, test := range []struct {
+		lostRelays []string
+		auditAt    time.Duration
+		expected   string
+	}{
+		{[]string{"x.test", "y.test"}, 21 * time.Minute, ""},
+		{[]string{"x.test", "y.test"}, 22 * time.Minute, "reach"},
+		{[]string{"x.test"}, 21 * time.Minute, "reach"},
+	} {
+		audit := auditDevice(carol, 0)
+		audit.At = test.auditAt
+		input := append(moveAlice(), history.Event{Kind: history.RecordRelaysSeen, At: time.Minute, User: alice, Text: "x.test,y.test,z.test"}, audit)
+		for _, domain := range test.lostRelays {
+			loss := failRelay(domain, 0, time.Minute, history.NeverUndone)
+			loss.Text = HostLossKind
+			input = append(input, loss)
+		}
+		summary := judgeEvents(input)
+		if requireVerdict(t, summary, test.expected); (summary.Counters[CounterPairsNotJudged] == 1) != (test.expected == "") {
+			t.Errorf("%+v: the counters are %v, expected a pair without a verdict exactly if there is no violation", test, summary.Counters)
+		}
+	}
+}
+
 func TestUserWhomTheAuditSkippedIsNotJudged(t *testing.T) {
 	summary := judgeEvents(append(moveAlice(),
 		history.Event{Kind: history.ChatSent, At: time.Minute, User: alice, Peer: bob, Message: 1}, history.Event{Kind: history.AuditSkipped, At: auditTime, User: bob}))

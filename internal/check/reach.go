@@ -290,6 +290,10 @@ func (r *reachCheck) checkChange(owed *ownList) {
 		r.addOutcome(outcome{exemption: "merged_in_audit"}, "")
 		return
 	default:
+		if arrival == forever && r.isWaitingForLostRecordRelays(owed) {
+			r.isUnjudged = true
+			return
+		}
 		result := getPath().judge(arrival, getPath().computeArrivalDeadline(firstRead))
 		r.addOutcome(result, "version %d, saved at %v and due at %v, reached a mailbox: %v", owed.version, moment(owed.at), moment(result.due), moment(arrival))
 	}
@@ -313,6 +317,22 @@ func (r *reachCheck) checkChange(owed *ownList) {
 			}
 		}
 	}
+}
+
+// isWaitingForLostRecordRelays reports whether two record relays of the mover were on lost hosts,
+// and the audit began before the holder must have released owed without them.
+func (r *reachCheck) isWaitingForLostRecordRelays(owed *ownList) bool {
+	var lossTimes []time.Duration
+	for _, target := range r.mover.recordRelays {
+		for _, candidate := range r.effects.relays[target] {
+			if candidate.key == HostLossKind && candidate.period.end == forever {
+				lossTimes = append(lossTimes, candidate.period.start)
+				break
+			}
+		}
+	}
+	slices.Sort(lossTimes)
+	return len(lossTimes) >= 2 && r.end < max(r.estimateRelease(owed, forever), lossTimes[1])+forcedReleaseTimeout+toleratedOutage
 }
 
 // judgeApplication also requires that target has the list after a restore, if a sibling has it.

@@ -269,13 +269,13 @@ func (r *Report) Err() error {
 	if r.Promises.Reach.Checked == 0 && r.Counters[check.CounterPairsNotJudged] > 0 {
 		problems = append(problems, "no pair of a mover and a contact was judged")
 	}
-	if len(r.Errors) > 0 {
-		problems = append(problems, r.Errors[0])
-	}
 	for _, promise := range r.Promises.List() {
 		if promise.Violations > 0 {
 			problems = append(problems, fmt.Sprintf("violations of %s: %d", promise.Name, promise.Violations))
 		}
+	}
+	if len(r.Errors) > 0 {
+		problems = append(problems, r.Errors[0])
 	}
 	problems = append(problems, r.AutomaticMoves.listFailures()...)
 	if unfired := r.describeUnfiredFaults(false); problems == nil && unfired != "" {
