@@ -34,8 +34,19 @@ func (m *Monitor) maintainEnrollment(ctx context.Context, domain string) {
 		} else {
 			delay, retryDelay = retryDelay, min(2*retryDelay, ProbeInterval)
 		}
-		if m.options.Clock.WaitUntil(ctx, start.Add(delay), nil) != nil {
+		if m.options.Clock.WaitUntil(ctx, start.Add(delay), m.wakes[domain]) != nil {
 			return
+		}
+	}
+}
+
+// Announce makes the partners probe this relay at once. Call it after a shutdown notice was set or
+// withdrawn: the relay may stop before their next round.
+func (m *Monitor) Announce() {
+	for _, wake := range m.wakes {
+		select {
+		case wake <- struct{}{}:
+		default:
 		}
 	}
 }

@@ -54,6 +54,8 @@ type Options struct {
 type Monitor struct {
 	options     Options
 	enrollments *ratelimit.Limiter[string]
+	// wakes has a channel for the enrollment with each partner.
+	wakes map[string]chan struct{}
 
 	// mutex is held from the computation of a change until its commit.
 	mutex sync.Mutex
@@ -70,7 +72,10 @@ type Monitor struct {
 func Open(ctx context.Context, options Options) (*Monitor, error) {
 	m := &Monitor{
 		options: options, lastRound: readClock(options.Clock), enrolledAt: map[string]time.Time{},
-		enrollments: ratelimit.New[string](options.Clock, enrollmentsPerHour, time.Hour),
+		enrollments: ratelimit.New[string](options.Clock, enrollmentsPerHour, time.Hour), wakes: map[string]chan struct{}{},
+	}
+	for _, domain := range options.Partners {
+		m.wakes[domain] = make(chan struct{}, 1)
 	}
 	err := options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
 		m.rows, err = loadRows(reader)

@@ -34,6 +34,13 @@ func TestRelayReportsTheOutageOfARelayThatHasNamedIt(t *testing.T) {
 		}
 	}
 	relays.WaitUntil("relay1.test has enrolled", hasOutage(0, 0))
+	closingDate := relays.Clock().Now().AddDate(0, 2, 0).Truncate(time.Second)
+	_, err = relays.Server(0).SetShutdown(t.Context(), &server.ShutdownNotice{Date: closingDate})
+	requireNoError(t, err)
+	relays.WaitUntil("the partner knows the closing date before its next round", func() bool {
+		report, err := relays.API().GetOutage(t.Context(), "relay2.test", "relay1.test")
+		return err == nil && report.ClosingDate.Equal(closingDate)
+	})
 	relays.Stop(0)
 	relays.Clock().Jump(96 * time.Hour)
 	relays.WaitUntil("the outage is reported", hasOutage(94*time.Hour, 96*time.Hour))

@@ -43,6 +43,7 @@ func (s *Server) SetShutdown(ctx context.Context, shutdown *ShutdownNotice) (res
 	}
 	return result, s.useServices(func(set *services) error {
 		defer set.records.GetDirectory().Announce()
+		defer set.partners.Announce()
 		return set.shutdown.SetNotice(ctx, result.Notice)
 	})
 }
