@@ -39,13 +39,14 @@ func (s *stallDetector) isStalled(status server.Status, now time.Time) bool {
 	return now.Sub(s.counts[status.Domain].since) >= stallTimeout
 }
 
-// startStallSampling feeds the stall detector on one of several hosts, until stop is called.
-// Otherwise the loss of any relay would make all hosts wait for stallTimeout after the schedule.
+// startStallSampling feeds the stall detector of a run that can lose a relay, until stop is called.
+// Otherwise all hosts would wait for stallTimeout after the schedule, and again for each relay that had still made progress.
 func (r *runner) startStallSampling(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
+	canLoseRelay := len(r.options.Hosts) > 1 || slices.ContainsFunc(localnet.ListDomains(r.settings.Scenario.Relays.Count), r.users.IsStopped)
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
-		for len(r.options.Hosts) > 1 && r.clock.Sleep(ctx, stallTimeout/5) == nil {
+		for canLoseRelay && r.clock.Sleep(ctx, stallTimeout/5) == nil {
 			// The wait for the relays to settle reports a relay that has failed.
 			_ = r.relays.VisitStatus(ctx, func(status server.Status) { r.stalls.isStalled(status, r.clock.Now()) })
 		}
