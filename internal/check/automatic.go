@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/sim/history"
@@ -52,10 +53,14 @@ func (u *user) listAutomaticChanges() (starts, ends []time.Duration) {
 // checkAutomaticChanges requires that all devices make one change for each address between them.
 func (c *Checker) checkAutomaticChanges(owner *user) {
 	for _, events := range owner.groupAutomaticEvents() {
-		effective := map[signedList]bool{}
+		effective := slices.DeleteFunc(slices.Clone(events), func(event history.Event) bool { return event.Kind != history.ChangeSaved })
 		for _, event := range events {
-			if slices.ContainsFunc(owner.signed, func(signed signedList) bool { return signed.version == event.Version && signed.digest == event.List }) {
-				effective[signedList{version: event.Version, digest: event.List}] = true
+			// A crash can hide the save of a proposal, whose new address then shows that it took effect.
+			newest, _, _ := strings.Cut(event.Text, ",")
+			if owner.hasHadMailbox(history.Digest(newest)) && !slices.ContainsFunc(effective, func(other history.Event) bool {
+				return slices.Contains(strings.Split(other.Text, ","), newest)
+			}) {
+				effective = append(effective, event)
 			}
 		}
 		c.summary.Counters[CounterAutomaticMoves] += int64(min(len(effective), 1))

@@ -88,7 +88,7 @@ func (m *autoMover) reconcile(ctx context.Context) (next time.Time, err error) {
 	hasActed := false
 	for _, decision := range decisions {
 		if !decision.AskAt.After(m.Clock.Now()) && !m.isConnecting(decision) {
-			hasActed, err = true, errors.Join(err, m.askRelay(ctx, decision.Address, decision.Observers))
+			hasActed, err = true, errors.Join(err, m.askRelay(ctx, decision))
 		}
 	}
 	if hasActed && err == nil {
@@ -169,7 +169,7 @@ func (c *Client) replaceAddress(ctx context.Context, replaced profile.Address) e
 	_, err := c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) {
 		decision, err := findDue()
 		if err == nil {
-			err = errors.Join(c.Devices.CheckDeviceLinked(ctx), c.askRelay(ctx, replaced, decision.Observers))
+			err = errors.Join(c.Devices.CheckDeviceLinked(ctx), c.askRelay(ctx, decision))
 		}
 		if err == nil {
 			decision, err = findDue()
@@ -187,12 +187,17 @@ func (c *Client) replaceAddress(ctx context.Context, replaced profile.Address) e
 	return err
 }
 
-// askRelay stores the info of the relay of mailbox, or else what observers report about it.
-func (c *Client) askRelay(ctx context.Context, mailbox profile.Address, observers []string) error {
-	failure, err := c.readRelayInfo(ctx, mailbox)
+// askRelay stores the info of the relay of decision. If that does not answer, it stores what the observers
+// report, and looks for a sibling's move.
+func (c *Client) askRelay(ctx context.Context, decision automove.Decision) error {
+	failure, err := c.readRelayInfo(ctx, decision.Address)
 	if err != nil || failure == nil {
 		return err
 	}
-	outage := automove.FetchOutage(ctx, c.API, observers, mailbox.Domain())
-	return c.Store.Update(ctx, func(tx *store.Tx) error { return automove.RecordSilence(tx, mailbox.Domain(), outage, c.Clock.Now()) })
+	domain := decision.Address.Domain()
+	outage := automove.FetchOutage(ctx, c.API, decision.Observers, domain)
+	if err := c.Store.Update(ctx, func(tx *store.Tx) error { return automove.RecordSilence(tx, domain, outage, c.Clock.Now()) }); err != nil {
+		return err
+	}
+	return c.Records.SearchAccountRecord(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(decision.Observers, decision.Targets)))))
 }

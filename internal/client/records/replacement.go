@@ -2,7 +2,9 @@ package records
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -73,4 +75,30 @@ func (p *RecordProxy) ClaimReplacement(ctx context.Context, login api.Credential
 		sequence = stored.Sequence
 	}
 	return false, nil
+}
+
+// SearchAccountRecord merges the copies of the account record on hosts, if the account has siblings and no
+// record relay that works. A sibling that has left the same dead relay has written one on its new relay.
+func (c *Service) SearchAccountRecord(ctx context.Context, hosts []string) error {
+	a, err := c.ReadAccount()
+	if err != nil || !a.State.HasSiblings() || slices.ContainsFunc(a.State.ListRecordRelays(), func(host string) bool {
+		isOwn := slices.ContainsFunc(a.State.ListAddresses(), func(own profile.Address) bool { return own.Domain() == host })
+		return !isOwn && a.Progress.Copies[host].Failure.Since.IsZero()
+	}) {
+		return err
+	}
+	keys, saveErrors := c.deriveAccountRecord(), make([]error, len(hosts))
+	var requests sync.WaitGroup
+	for index, host := range hosts {
+		requests.Go(func() {
+			readCtx, cancel := context.WithTimeout(ctx, c.Clock.ShortenTimeout(profile.DirectReadTimeout))
+			defer cancel()
+			sealed, err := c.API.GetRecord(readCtx, host, keys.signer.Key())
+			if result := keys.open(host, sealed); err == nil && sealed != nil && result.Err == nil {
+				saveErrors[index] = c.applySiblingWrite(ctx, result)
+			}
+		})
+	}
+	requests.Wait()
+	return errors.Join(saveErrors...)
 }

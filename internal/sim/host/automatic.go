@@ -50,6 +50,5 @@ func (d *device) observeAutomaticMove(ctx context.Context) error {
 	if status.State != client.ChangeStateSaved && status.State != client.ChangeStateUnchanged {
 		d.recorder.Record(history.Event{Kind: history.ChangeQueued, Version: status.Version, Reference: start})
 	}
-	d.host.addCounts(Counts{Changes: 1})
 	return nil
 }

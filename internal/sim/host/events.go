@@ -51,6 +51,8 @@ func (d *device) handleEvent(event client.Event) {
 		d.mutex.Lock()
 		d.ownList = cert.RelayList{Addresses: event.Addresses, Version: event.Version}
 		d.mutex.Unlock()
+	case client.AddressReplaced:
+		d.host.addCounts(Counts{Changes: 1})
 	case client.ContactUpdated:
 		d.countAppliedUpdate(event.Contact)
 	case client.MessageStored:

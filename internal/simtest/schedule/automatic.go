@@ -12,7 +12,7 @@ const automaticJumpTime = 150 * time.Minute
 func hasAutomaticMoves(seed uint64) bool { return rand.New(rand.NewPCG(seed, 0x77)).IntN(4) == 0 }
 
 // addAutomaticMoves closes or destroys a relay, and leaves most of its users to their devices.
-func (g *generator) addAutomaticMoves() {
+func (g *generator) addAutomaticMoves(seed uint64) {
 	relay, start := pick(g, g.users...).relays[0], activeDuration
 	target := g.pickRelayExcept(relay)
 	// Faults and messages cluster around the time that getMoveTime returns for a user.
@@ -34,6 +34,9 @@ func (g *generator) addAutomaticMoves() {
 		g.addStep(start, "notice %s in=2h suggest=%s", relay, target)
 		g.addStep(start+2*time.Hour, "close %s %s", relay, pick(g, "", "no_dns"))
 		getMoveTime = func() time.Duration { return start + 5*time.Minute + g.drawTime() }
+	}
+	if seed%3 == 0 {
+		g.addLine("settings second_address")
 	}
 	g.evacuate(relay, start, 0.2)
 	for _, user := range g.users {

@@ -79,7 +79,7 @@ func Generate(seed uint64, profile Profile, crashPoints []string) Schedule {
 	g.addUsers()
 	g.addChanges()
 	if hasAutomaticMoves(seed) {
-		g.addAutomaticMoves()
+		g.addAutomaticMoves(seed)
 	} else if (profile == ProfileCalm || profile == ProfileLong) && g.IntN(3) == 0 {
 		g.addShutdown()
 	}

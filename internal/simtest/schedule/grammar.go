@@ -15,7 +15,7 @@ import (
 // DEVICE is USER or USER.INDEX. NODE is RELAY, RELAY.INDEX, RELAY.leader or
 // RELAY.follower. HOST is either.
 var declarationGrammars = map[string]string{
-	"settings": "seed=NUMBER final_phase=DURATION round_trip=DURATION sync_delay=DURATION no_record_relays auto_move partners",
+	"settings": "seed=NUMBER final_phase=DURATION round_trip=DURATION sync_delay=DURATION no_record_relays auto_move partners second_address",
 	"relay":    "NEW nodes=NUMBER chat_quota=NUMBER update_quota=NUMBER",
 	"user":     "NEW RELAY devices=NUMBER offline",
 	"contacts": "USER USER...",
