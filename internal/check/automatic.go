@@ -54,6 +54,8 @@ func (u *user) listAutomaticChanges() (starts, ends []time.Duration) {
 func (c *Checker) checkAutomaticChanges(owner *user) {
 	for _, events := range owner.groupAutomaticEvents() {
 		effective := slices.DeleteFunc(slices.Clone(events), func(event history.Event) bool { return event.Kind != history.ChangeSaved })
+		// Two devices that act in the same millisecond derive the same change.
+		effective = slices.CompactFunc(effective, func(a, b history.Event) bool { return a.Version == b.Version && a.List == b.List })
 		for _, event := range events {
 			// A crash can hide the save of a proposal, whose new address then shows that it took effect.
 			newest, _, _ := strings.Cut(event.Text, ",")

@@ -170,7 +170,9 @@ func (input Input) decide(current address.Address) Decision {
 	}
 	decision.Cause, decision.DueAt = cause, dueAt.Truncate(time.Second)
 	decision.StartAt = dueAt.Add(time.Duration(max(slices.Index(input.State.ListLinkedDevices(), input.Device), 0)) * siblingDelay)
-	decision.Targets, decision.OnlyRemoves = input.selectTargets(current.Domain(), random)
+	// From then on, a sibling that has missed the notice moves too, and must select the same relay.
+	isGone := isSilent && (!outageDueAt.IsZero() && !outageDueAt.After(input.Now) || relay.Notice != nil && !relay.Notice.Date.After(input.Now.Add(relay.ClockOffset)))
+	decision.Targets, decision.OnlyRemoves = input.selectTargets(current.Domain(), random.Uint64(), isGone)
 	return decision
 }
 
@@ -207,8 +209,8 @@ func (input Input) listObservers(domain string) []string {
 }
 
 // selectTargets returns the suggestions of the relay at domain, then its partners, and then those of the user's
-// other relays, without the relays on which the user has or had an address.
-func (input Input) selectTargets(domain string, random *rand.Rand) (targets []string, onlyRemoves bool) {
+// other relays, without the relays on which the user has or had an address. If it is gone, the suggestions come last.
+func (input Input) selectTargets(domain string, seed uint64, isGone bool) (targets []string, onlyRemoves bool) {
 	var ownDomains []string
 	for _, current := range input.State.ListAddresses() {
 		ownDomains = append(ownDomains, current.Domain())
@@ -218,17 +220,20 @@ func (input Input) selectTargets(domain string, random *rand.Rand) (targets []st
 		for _, candidate := range slices.Sorted(slices.Values(domains)) {
 			weighted = append(weighted, move.Target{Domain: candidate, Weight: weights[candidate]})
 		}
-		for _, candidate := range move.OrderTargets(random, weighted) {
+		for _, candidate := range move.OrderTargets(rand.New(rand.NewPCG(seed, 0)), weighted) {
 			if !slices.Contains(ownDomains, candidate) && !input.State.HasLeft(candidate) && !slices.Contains(targets, candidate) {
 				targets = append(targets, candidate)
 			}
 		}
 	}
 	notice := cmp.Or(input.Relays[domain].Notice, &api.ShutdownNotice{})
-	addTargets(notice.SuggestedRelays, notice.Weights)
+	if !isGone {
+		addTargets(notice.SuggestedRelays, notice.Weights)
+	}
 	for _, own := range append([]string{domain}, ownDomains...) {
 		addTargets(input.Relays[own].Partners, nil)
 	}
+	addTargets(notice.SuggestedRelays, notice.Weights)
 	return targets, len(targets) == 0 && slices.ContainsFunc(notice.SuggestedRelays, func(suggested string) bool {
 		return slices.Contains(ownDomains, suggested) && input.Relays[suggested].Notice == nil
 	})

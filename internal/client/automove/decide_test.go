@@ -136,6 +136,12 @@ func TestDecideSelectsCauseTimeAndTargets(t *testing.T) {
 			edits: edits{withSilence(0, reportOutage(4*day)), secondAddress, withPartners("old.test", "other.test"), withPartners("other.test", "old.test", "third.test")},
 			cause: CauseOutage, earliest: -day, latest: -day + time.Hour, targets: []string{"third.test"},
 		},
+		"a dead relay before its date": {
+			edits: edits{withSilence(day, nil), withNotice("old.test", day, "new.test")}, cause: CauseShutdown, latest: time.Hour, targets: []string{"new.test", "partner.test"},
+		},
+		"a dead relay after its date": {
+			edits: edits{withSilence(day, nil), withNotice("old.test", 0, "new.test")}, cause: CauseShutdown, targets: []string{"partner.test", "new.test"},
+		},
 		"a partner knows the closing date": {
 			edits: edits{withSilence(0, &api.OutageReport{ClosingDate: testTime.Add(-time.Minute)})},
 			cause: CauseShutdown, earliest: -time.Minute, latest: -time.Minute, targets: []string{"partner.test"},

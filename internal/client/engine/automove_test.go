@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -87,12 +88,11 @@ func TestAutoMoveReplacesOnlyTheClosingAddressAndTellsEachDevice(t *testing.T) {
 func TestSimultaneousAutoMovesMakeOneChange(t *testing.T) {
 	relays, laptop, _ := startChat(t, 3)
 	devices := []*testDevice{laptop, laptop.linkSibling(), laptop.linkSibling()}
-	planAutoMove(t, []string{"relay2.test", "relay3.test"}, devices...)
-	passSpread(relays)
+	replaced := laptop.getFirstLogin().Address
 	// Each device stops after its last merge, until all have proposed a change.
 	var proposals, syncs sync.WaitGroup
 	proposals.Add(len(devices))
-	for _, device := range devices {
+	for index, device := range devices {
 		arrive := sync.OnceFunc(proposals.Done)
 		device.Options.OnEvent = func(event profile.Event) {
 			if _, isProposal := event.(move.ChangeProposed); isProposal {
@@ -102,7 +102,11 @@ func TestSimultaneousAutoMovesMakeOneChange(t *testing.T) {
 		}
 		syncs.Go(func() {
 			defer arrive()
-			if err := device.Sync(t.Context()); err != nil {
+			// A refusal can send one of them to another relay.
+			_, err := device.changeList(t.Context(), "", func(ctx context.Context) (*move.SavedChange, error) {
+				return device.Moves.SaveReplacement(ctx, replaced, relays.Domain(1+index%2))
+			})
+			if err != nil && !errors.Is(err, move.ErrAlreadyReplaced) {
 				t.Error(err)
 			}
 		})

@@ -53,14 +53,3 @@ func (p *pass) prepareReplacement(ctx context.Context, change *account.Change) e
 	change.ID = api.ID(account.AutomaticIDPrefix + hex.EncodeToString(digest[:12]))
 	return err
 }
-
-// claimReplacement returns ErrAlreadyReplaced unless this device is the first to publish the
-// automatic change of changed on the relay of its newest address.
-func (p *pass) claimReplacement(ctx context.Context, changed *account.State, replaced address.Address) error {
-	login, _ := changed.FindCredentials(changed.ListAddresses()[0])
-	isTaken, err := p.proxy.ClaimReplacement(ctx, login, changed, replaced)
-	if err == nil && isTaken {
-		return ErrAlreadyReplaced
-	}
-	return err
-}

@@ -359,8 +359,8 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 		proposal.Replaced = change.Removed[0]
 	}
 	if c.Emit(proposal); change.IsAutomatic() {
-		if err := p.claimReplacement(ctx, changed.State, proposal.Replaced); err != nil {
-			return saved, err
+		if isTaken, err := p.proxy.ClaimReplacement(ctx, changed, proposal.Replaced); isTaken || err != nil {
+			return saved, cmp.Or(err, ErrAlreadyReplaced)
 		}
 	}
 	if err := p.attachRecords(ctx, changed); err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
@@ -42,39 +41,53 @@ func (s *StoredAccount) hadChange(id api.ID) bool {
 	return slices.ContainsFunc(s.changes, func(known account.Change) bool { return known.ID == id })
 }
 
-// ClaimReplacement writes changed, whose newest change removes replaced, to the copy of the account record
-// on the relay of login. If that copy has no such address any more, it merges the copy into the profile
-// instead, and isTaken is true. The relay thus serializes the devices that have selected it.
+// ClaimReplacement writes changed, whose newest change removes replaced, to one copy of the account record: on
+// the first record relay that answers, or else on the relay of the newest address. If that copy has no such address
+// any more, it merges the copy into the profile instead, and isTaken is true. One relay thus serializes the devices.
 //
-// A failure of the relay is no error: the change then merges like any concurrent one.
-func (p *RecordProxy) ClaimReplacement(ctx context.Context, login api.Credentials, changed *account.State, replaced profile.Address) (isTaken bool, err error) {
-	c, host := p.client, login.Address.Domain()
-	keys, written := c.deriveAccountRecord(), changed.Clone()
-	var sequence uint64
-	for range maxSwapAttempts {
-		sealed, err := keys.seal(written, max(uint64(max(c.Clock.Now().UnixMilli(), 1)), sequence+1))
-		if err != nil {
-			return false, err
-		}
-		response := p.sendOperations(ctx, login, []api.RecordOperation{{Relay: host, Key: keys.signer.Key(), IfSequence: &sequence, Write: &sealed}})
-		if response.err != nil || response.results[0].Error == nil || response.results[0].Error.Code != api.CodeConflict {
+// The failure of all relays is no error: the change then merges like any concurrent one.
+func (p *RecordProxy) ClaimReplacement(ctx context.Context, changed *announce.Account, replaced profile.Address) (isTaken bool, err error) {
+	login := changed.ListMailboxes()[0].Credentials
+	for _, host := range append(slices.Clone(changed.State.ListRecordRelays()), login.Address.Domain()) {
+		result, isTaken := p.claimCopy(ctx, login, host, changed, replaced)
+		if isTaken {
+			return true, p.client.applySiblingWrite(ctx, result)
+		} else if result.Err == nil {
 			break
+		}
+	}
+	return false, nil
+}
+
+// claimCopy runs the compare-and-swap loop on host, through the relay of login. The result has
+// the copy if it is taken, and otherwise only a failure.
+func (p *RecordProxy) claimCopy(ctx context.Context, login api.Credentials, host string, changed *announce.Account, replaced profile.Address) (_ announce.CopyResult, isTaken bool) {
+	keys, written, expected := p.client.deriveAccountRecord(), changed.State.Clone(), changed.Progress.Copies[host].Sequence
+	for range maxSwapAttempts {
+		sealed, err := keys.seal(written, max(uint64(max(p.client.Clock.Now().UnixMilli(), 1)), expected+1))
+		if err != nil {
+			return announce.CopyResult{Err: err}, false
+		}
+		response := p.sendOperations(ctx, login, []api.RecordOperation{{Relay: host, Key: keys.signer.Key(), IfSequence: &expected, Write: &sealed}})
+		switch {
+		case response.err != nil:
+			return announce.CopyResult{Err: response.err}, false
+		case response.results[0].Error == nil:
+			return announce.CopyResult{}, false
+		case response.results[0].Error.Code != api.CodeConflict:
+			return announce.CopyResult{Err: response.results[0].Error}, false
 		}
 		stored := keys.open(host, response.results[0].Record)
 		if stored.Err != nil {
-			break
+			return stored, false
 		}
-		if slices.Contains(stored.State.ListRemovedAddresses(), replaced) && !changed.Includes(&account.State{Changes: stored.State.Changes}) {
-			return true, c.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
-				announce.ApplyCopies(a, []announce.CopyResult{stored}, now)
-				tx.NotifyWatcher()
-				return nil
-			})
+		if slices.Contains(stored.State.ListRemovedAddresses(), replaced) && !changed.State.Includes(&account.State{Changes: stored.State.Changes}) {
+			return stored, true
 		}
 		written.Merge(stored.State)
-		sequence = stored.Sequence
+		expected = stored.Sequence
 	}
-	return false, nil
+	return announce.CopyResult{Err: errRecordContended}, false
 }
 
 // SearchAccountRecord merges the copies of the account record on hosts, if the account has siblings and no
