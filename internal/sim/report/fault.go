@@ -94,7 +94,10 @@ func (f FaultResult) describeTargets() string {
 	if f.Targets == nil {
 		return text + "."
 	}
-	if named := strings.ReplaceAll(strings.Join(f.Targets[:min(len(f.Targets), maxNamedTargets)], ", "), ".test", ""); named != "" {
+	// Of many lost hosts, those with relays matter most.
+	countRelays := func(target string) int { return min(strings.Count(target, ".test"), 1) }
+	targets := slices.SortedStableFunc(slices.Values(f.Targets), func(a, b string) int { return countRelays(b) - countRelays(a) })
+	if named := strings.ReplaceAll(strings.Join(targets[:min(len(targets), maxNamedTargets)], ", "), ".test", ""); named != "" {
 		text += " on " + named
 	}
 	if count := len(f.Targets) - maxNamedTargets; count > 0 {

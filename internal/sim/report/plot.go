@@ -100,6 +100,8 @@ func chooseStep(length float64, count int) float64 {
 
 func formatNumber(value float64) string {
 	switch {
+	case value >= 1e9:
+		return formatNumber(value/1e9) + " G"
 	case value >= 1e6:
 		return formatNumber(value/1e6) + " M"
 	case value >= 1e4:
@@ -174,15 +176,15 @@ func (a timeAxis) buildLinePlot(title string, allowsLogarithm bool, lines ...lin
 	return result
 }
 
-// newBar extends a permanent fault to the end of the axis.
+// newBar marks only the start of a permanent fault, which would otherwise hide all later ones.
 func (a timeAxis) newBar(fault timeline.Fault, top float64) bar {
 	start, end := a.getPosition(fault.StartSeconds), a.getPosition(fault.EndSeconds)
 	period := fmt.Sprintf("%.0f s to %.0f s", fault.StartSeconds, fault.EndSeconds)
 	if fault.IsPermanent {
-		end, period = plotWidth, fmt.Sprintf("from %.0f s on", fault.StartSeconds)
+		end, period = start, fmt.Sprintf("from %.0f s on", fault.StartSeconds)
 	}
 	return bar{
-		X: start, Y: top, Width: max(math.Round(10*(end-start))/10, minFaultWidth), IsPermanent: fault.IsPermanent,
+		X: start, Y: top, Width: max(math.Round(10*(end-start))/10, minFaultWidth),
 		Description: fault.Kind + " " + fault.Target + ", " + period,
 	}
 }
@@ -196,6 +198,10 @@ func (a timeAxis) buildFaultPlot() plot {
 		if _, found := tops[fault.Key]; !found {
 			tops[fault.Key] = plotTop + faultRowHeight*float64(len(labels)) + faultLabelHeight
 			labels = append(labels, tick{tops[fault.Key], formatFaultTitle(fault.Key, fault.Kind)})
+			if rest := a.newBar(fault, tops[fault.Key]); fault.IsPermanent {
+				rest.Width, rest.IsPermanent = math.Round(10*(plotWidth-rest.X))/10, true
+				bars = append(bars, rest)
+			}
 		}
 		bars = append(bars, a.newBar(fault, tops[fault.Key]))
 	}

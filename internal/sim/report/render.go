@@ -73,7 +73,7 @@ func (r *Report) buildPhaseTable(operations []string) table {
 	for _, name := range operations {
 		row, total := []any{name}, int64(0)
 		for _, phase := range r.Phases {
-			row, total = append(row, phase.Operations[name]), total+phase.Operations[name]
+			row, total = append(row, abbreviateCount(phase.Operations[name])), total+phase.Operations[name]
 		}
 		if total != 0 {
 			result.addRow(row...)
@@ -185,6 +185,14 @@ func formatCount(count int64) string {
 		return fmt.Sprint(count)
 	}
 	return fmt.Sprintf("%s,%03d", formatCount(count/1000), count%1000)
+}
+
+// abbreviateCount returns at most 7 characters, so that a row of them fits on a phone.
+func abbreviateCount(count int64) string {
+	if count < 1e7 {
+		return fmt.Sprint(count)
+	}
+	return formatNumber(float64(count))
 }
 
 // formatAmount takes a noun with a regular plural.
