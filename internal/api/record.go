@@ -55,6 +55,9 @@ type RecordOperation struct {
 	// IsLookup marks the read of a contact's record. An exchange of only such reads
 	// waits up to a second, to be mixed with those of other accounts.
 	IsLookup bool `json:"is_lookup,omitempty"`
+	// Watch asks for one notification when the result of a lookup may have changed. A device gets it
+	// on the IMAP connection that has carried the exchange, and a relay in the response to a poll.
+	Watch bool `json:"watch,omitempty"`
 }
 
 // RecordExchange is a list of independent operations. Those for one relay run
@@ -79,6 +82,8 @@ type RecordResult struct {
 	// Unchanged is true, and Record is omitted, if a wait ended without a change, or
 	// if the stored sequence number is the KnownSequence of a read.
 	Unchanged bool `json:"unchanged,omitempty"`
+	// IsWatched confirms RecordOperation.Watch.
+	IsWatched bool `json:"is_watched,omitempty"`
 }
 
 // RecordResults answers a RecordExchange, with one result per operation.

@@ -16,7 +16,7 @@ func TestDamageNoticeMakesTheDeviceLookUpItsContacts(t *testing.T) {
 	for index, sender := range []string{"stranger.test", mailbox.Domain()} {
 		message := fetch.Message{UID: 1, Raw: notice.FormatDamage(sender, "id@localhost", "keyupdate@relay3.test", time.Now())}
 		requireNoError(t, alice.receiveBatch(t.Context(), mailbox, uint32(index+1), []fetch.Message{message}))
-		_, err := alice.Lookups.Reconcile(t.Context(), false)
+		err := alice.Lookups.Reconcile(t.Context())
 		requireNoError(t, err)
 		contact, err := alice.GetContact(bob.Fingerprint())
 		requireNoError(t, err)

@@ -22,7 +22,7 @@ func (c *Client) reconcileAccount(ctx context.Context) error {
 		_, err := c.announceChange(ctx, true)
 		return err
 	})
-	_, lookupErr := c.Lookups.Reconcile(ctx, true)
+	lookupErr := c.Lookups.Reconcile(ctx)
 	// The lookups may have found new addresses.
 	_, repeatErr := c.announceChange(ctx, false)
 	return errors.Join(err, c.DropRelayFailure(ctx, "look up contacts", lookupErr), repeatErr)
@@ -113,7 +113,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		{"move automatically", store.TopicOther, (&autoMover{Client: c}).reconcile},
 		{"drain addresses", store.TopicOther, withoutForce(c.Drains.ReconcileDrains)},
 		{"write locator record", store.TopicOther, withoutForce(c.Records.ReconcileLocator)},
-		{"look up contacts", store.TopicOther | store.TopicLookup, withoutForce(c.Lookups.Reconcile)},
+		{"look up contacts", store.TopicOther | store.TopicLookup | store.TopicContact, c.Lookups.NewWatcher(workers).Reconcile},
 		{"copy fetched IDs", store.TopicOther | store.TopicSiblings, c.reconcileFetchedIDs},
 		{"delete expired messages", store.TopicChat, c.deleteExpiredMessages},
 		{"verify kept mail", store.TopicChat, c.retryUnverifiedMail},

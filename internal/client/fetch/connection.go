@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/client/watchdog"
@@ -41,6 +42,8 @@ type connection struct {
 	socket *watchdog.Connection
 	// onData gets the untagged responses that no command has consumed, and the tagged ones.
 	onData func(response) error
+	// watches, unless nil, gets the notifications of watched lookups.
+	watches atomic.Pointer[WatchEvents]
 	// writeToken has an element during a write.
 	writeToken chan struct{}
 	// closed is closed after err is set.
@@ -74,6 +77,9 @@ func (c *connection) readResponses() {
 }
 
 func (c *connection) dispatch(next response) error {
+	if keys, isChange := strings.CutPrefix(next.text, changedPrefix); isChange && next.tag == "*" {
+		return c.watches.Load().addKeys(keys)
+	}
 	c.mutex.Lock()
 	index := slices.IndexFunc(c.outstanding, func(sent *command) bool { return sent.tag == next.tag })
 	var subject *command

@@ -45,6 +45,8 @@ type Tunnels struct {
 
 	mutex    sync.Mutex
 	sessions []*Session
+	// Watches gets the notifications of the sessions.
+	Watches WatchEvents
 }
 
 // Add offers session until it is closed. It does nothing for a relay without the extension.
@@ -55,7 +57,9 @@ func (t *Tunnels) Add(session *Session) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.sessions = append(t.sessions, session)
+	session.connection.watches.Store(&t.Watches)
 	session.onClose = func() {
+		t.Watches.add(nil, true)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.sessions = slices.DeleteFunc(t.sessions, func(open *Session) bool { return open == session })

@@ -40,9 +40,10 @@ func (l Lookup) computeInterval() time.Duration {
 // is due, or zero. causes has the unreached contacts, each with a number that changes
 // with each new failure, which is looked up at once. Plan forgets the other contacts.
 //
-// Once one lookup is due, or with force, those that are half due go with it, so that
+// A lookup is repeated only while it is not in watched, which has those whose results are known
+// to be current. Once one lookup is due, or with force, those that are half due go with it, so that
 // the contacts of one dead relay share requests.
-func (l Lookups) Plan(causes map[cert.Fingerprint]int64, force bool, now time.Time) (due []cert.Fingerprint, next time.Time) {
+func (l Lookups) Plan(causes map[cert.Fingerprint]int64, watched map[cert.Fingerprint]bool, force bool, now time.Time) (due []cert.Fingerprint, next time.Time) {
 	maps.DeleteFunc(l, func(contact cert.Fingerprint, lookup Lookup) bool {
 		cause, isUnreached := causes[contact]
 		return !isUnreached || cause != lookup.Cause || lookup.LastAt.After(now)
@@ -52,6 +53,7 @@ func (l Lookups) Plan(causes map[cert.Fingerprint]int64, force bool, now time.Ti
 		lookup, found := l[contact]
 		interval := lookup.computeInterval()
 		switch age := now.Sub(lookup.LastAt); {
+		case found && watched[contact]:
 		case !found || age >= interval || force && age >= lookupBackoff.Initial:
 			due = append(due, contact)
 		case age >= interval/2:

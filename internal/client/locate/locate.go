@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/locator"
@@ -38,9 +39,15 @@ type Service struct {
 	ListUnreached func(context.Context) (map[profile.Fingerprint]int64, error)
 }
 
-// Reconcile makes the lookups that are due, and returns when the next is, or zero.
-// With force it does not wait for the backoff. A crash repeats the lookups.
-func (s *Service) Reconcile(ctx context.Context, force bool) (next time.Time, err error) {
+// Reconcile makes the lookups that are due, without watches. It does not wait for their
+// backoff, and a crash repeats them.
+func (s *Service) Reconcile(ctx context.Context) error {
+	_, err := s.reconcile(ctx, nil)
+	return err
+}
+
+// reconcile returns when the next lookup is due, or zero. watcher is nil outside Run.
+func (s *Service) reconcile(ctx context.Context, watcher *Watcher) (next time.Time, err error) {
 	unlock, err := s.Store.Lock(ctx, lockName)
 	if err != nil {
 		return time.Time{}, err
@@ -50,22 +57,27 @@ func (s *Service) Reconcile(ctx context.Context, force bool) (next time.Time, er
 		return time.Time{}, err
 	}
 	causes, lookups, err := s.listCauses(ctx)
+	if err == nil {
+		err = watcher.update(causes)
+	}
 	if err != nil {
 		return time.Time{}, err
 	}
 	storedCount, start := len(lookups), s.Clock.Now()
-	due, next := lookups.Plan(causes, force, start)
-	if len(due) == 0 && len(lookups) == storedCount {
-		return next, nil
+	due, next := lookups.Plan(causes.numbers, watcher.listWatched(), watcher == nil, start)
+	if due = watcher.addChanged(due, causes, start); len(due) == 0 && len(lookups) == storedCount {
+		return clock.Earliest(next, watcher.getNextChangeTime()), nil
 	}
-	if err := s.lookUpContacts(ctx, due, true); err != nil {
+	unresolved, err := s.lookUpContacts(ctx, due, lookupOptions{isThorough: true, needsWatch: watcher != nil})
+	if err != nil {
 		return time.Time{}, err
 	}
+	watcher.recordLookups(due, unresolved)
 	for _, contact := range due {
-		lookups.Record(contact, causes[contact], start)
+		lookups.Record(contact, causes.numbers[contact], start)
 	}
-	_, next = lookups.Plan(causes, false, start)
-	return next, s.Store.Update(ctx, func(tx *store.Tx) error { return profile.SaveJSONState(tx, stateName, lookups) })
+	_, next = lookups.Plan(causes.numbers, watcher.listWatched(), false, start)
+	return clock.Earliest(next, watcher.getNextChangeTime()), s.Store.Update(ctx, func(tx *store.Tx) error { return profile.SaveJSONState(tx, stateName, lookups) })
 }
 
 // lookUpRequested makes the lookups of store.Tx.RequestLookup. A user with only stock relays
@@ -75,7 +87,7 @@ func (s *Service) lookUpRequested(ctx context.Context) error {
 	if err != nil || len(requested) == 0 {
 		return err
 	}
-	err = s.lookUpContacts(ctx, requested, false)
+	_, err = s.lookUpContacts(ctx, requested, lookupOptions{})
 	if _, isRelayFailure := errors.AsType[profile.RelayFailure](err); isRelayFailure {
 		if a, readErr := s.Records.ReadAccount(); readErr != nil || len(a.State.ListFlaggedAddresses()) == 0 {
 			err = readErr
@@ -87,19 +99,27 @@ func (s *Service) lookUpRequested(ctx context.Context) error {
 	return s.Store.Update(ctx, func(tx *store.Tx) error { return tx.DeleteLookupRequests(requested) })
 }
 
-func (s *Service) listCauses(ctx context.Context) (causes map[profile.Fingerprint]int64, lookups ledger.Lookups, err error) {
+// lookupCauses says why contacts are looked up.
+type lookupCauses struct {
+	// numbers has the argument of ledger.Lookups.Plan, and hasChat the contacts for whom a message waits.
+	numbers map[profile.Fingerprint]int64
+	hasChat map[profile.Fingerprint]bool
+}
+
+func (s *Service) listCauses(ctx context.Context) (causes lookupCauses, lookups ledger.Lookups, err error) {
 	unreached, err := s.ListUnreached(ctx)
 	if err != nil {
-		return nil, nil, err
+		return causes, nil, err
 	}
-	causes, lookups = make(map[profile.Fingerprint]int64), make(ledger.Lookups)
-	maps.Copy(causes, unreached)
+	causes, lookups = lookupCauses{make(map[profile.Fingerprint]int64), make(map[profile.Fingerprint]bool)}, make(ledger.Lookups)
+	maps.Copy(causes.numbers, unreached)
 	err = s.Store.View(ctx, func(tx *store.Tx) error {
 		stored, stateErr := profile.LoadJSONState[ledger.Lookups](tx, stateName)
 		maps.Copy(lookups, stored)
 		open, err := tx.ListUnconfirmedDeliveries(true)
 		for _, deliveries := range open {
-			causes[deliveries.Contact] += deliveries.NewestMessage
+			causes.numbers[deliveries.Contact] += deliveries.NewestMessage
+			causes.hasChat[deliveries.Contact] = true
 		}
 		return cmp.Or(stateErr, err)
 	})
@@ -111,6 +131,13 @@ type query struct {
 	contact profile.Fingerprint
 	version uint32
 	locator locator.Locator
+	// isWatched is true while every record relay that was asked has answered, and is watched.
+	isWatched bool
+}
+
+type lookupOptions struct {
+	// Without isThorough, a record of the known version ends a lookup too.
+	isThorough, needsWatch bool
 }
 
 // listQueries leaves out blocked contacts, and keys without a locator, such as those
@@ -132,7 +159,7 @@ func listQueries(tx *store.Tx, fingerprints []profile.Fingerprint) (queries []qu
 			rand.Shuffle(len(found.Relays), func(i, j int) { found.Relays[i], found.Relays[j] = found.Relays[j], found.Relays[i] })
 			// A record relay that also has the contact's address is probably the one that is down.
 			slices.SortStableFunc(found.Relays, func(a, b string) int { return countAddresses(contact, a) - countAddresses(contact, b) })
-			queries = append(queries, query{fingerprint, contact.Version, found})
+			queries = append(queries, query{fingerprint, contact.Version, found, true})
 		}
 	}
 	return queries, nil
@@ -148,15 +175,15 @@ func countAddresses(contact store.Contact, domain string) (count int) {
 }
 
 // lookUpContacts asks one record relay per contact, and the next one only if that has
-// no newer list. Without isThorough, a record of the known version ends the lookup too.
-func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fingerprint, isThorough bool) error {
+// no newer list. It returns the queries that have asked all in vain.
+func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fingerprint, options lookupOptions) (exhausted []query, err error) {
 	queries, err := profile.Read(s.Profile, func(tx *store.Tx) ([]query, error) { return listQueries(tx, fingerprints) })
 	if err != nil || len(queries) == 0 {
-		return err
+		return nil, err
 	}
 	a, err := s.Records.ReadAccount()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	proxy := s.Records.NewRecordProxy()
 	for len(queries) > 0 {
@@ -166,25 +193,33 @@ func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fin
 		for batch := range slices.Chunk(queries, api.MaxRecordOperations) {
 			operations := make([]api.RecordOperation, len(batch))
 			for index, query := range batch {
-				operations[index] = api.RecordOperation{Relay: query.locator.Relays[0], Key: query.locator.Key, IsLookup: true}
+				operations[index] = api.RecordOperation{Relay: query.locator.Relays[0], Key: query.locator.Key, IsLookup: true, Watch: options.needsWatch}
+				if options.isThorough {
+					operations[index].KnownSequence = locator.ComputeLastSequence(query.version)
+				}
 			}
 			results, err := proxy.Exchange(ctx, a, operations)
 			if err != nil {
-				return profile.RelayFailure{Err: fmt.Errorf("look up contacts: %w", err)}
+				return nil, profile.RelayFailure{Err: fmt.Errorf("look up contacts: %w", err)}
 			}
-			unresolved, err := s.applyResults(ctx, batch, results, isThorough)
+			unresolved, err := s.applyResults(ctx, batch, results, options.isThorough)
 			if err != nil {
-				return err
+				return nil, err
 			}
-			remaining = append(remaining, unresolved...)
+			for _, query := range unresolved {
+				if query.locator.Relays = query.locator.Relays[1:]; len(query.locator.Relays) > 0 {
+					remaining = append(remaining, query)
+				} else {
+					exhausted = append(exhausted, query)
+				}
+			}
 		}
 		queries = remaining
 	}
-	return nil
+	return exhausted, nil
 }
 
-// applyResults merges the newer certificates, and returns the other queries that
-// have a record relay left, without the one that they have asked.
+// applyResults merges the newer certificates, and returns the other queries.
 func (s *Service) applyResults(ctx context.Context, batch []query, results []api.RecordResult, isThorough bool) (unresolved []query, err error) {
 	var found []*cert.Certificate
 	for index, query := range batch {
@@ -196,9 +231,8 @@ func (s *Service) applyResults(ctx context.Context, batch []query, results []api
 		} else if sealed != nil && !isThorough && locator.GetVersion(*sealed) == query.version {
 			continue
 		}
-		if query.locator.Relays = query.locator.Relays[1:]; len(query.locator.Relays) > 0 {
-			unresolved = append(unresolved, query)
-		}
+		query.isWatched = query.isWatched && results[index].IsWatched && results[index].Error == nil
+		unresolved = append(unresolved, query)
 	}
 	if len(found) == 0 {
 		return unresolved, nil

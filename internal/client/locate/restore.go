@@ -32,7 +32,7 @@ func (s *Service) lookUpAllIfRequested(ctx context.Context) error {
 	if err != nil || !isRequested {
 		return err
 	}
-	if err := s.lookUpContacts(ctx, fingerprints, true); err != nil {
+	if _, err := s.lookUpContacts(ctx, fingerprints, lookupOptions{isThorough: true}); err != nil {
 		return err
 	}
 	return s.Store.Update(ctx, func(tx *store.Tx) error { return profile.SaveJSONState(tx, allContactsStateName, false) })

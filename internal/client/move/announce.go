@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -290,9 +291,9 @@ func (p *pass) saveIfChanged(ctx context.Context) error {
 func (p *pass) save(ctx context.Context) error {
 	return p.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
 		a.State.Merge(p.account.State)
-		unreachedCount := len(p.evidence.Unreached)
-		if p.evidence.Record(a, p.assessment, now); len(p.evidence.Unreached) > unreachedCount {
-			tx.NotifyWatcher() // They need lookups.
+		unreached := p.evidence.Unreached
+		if p.evidence.Record(a, p.assessment, now); !maps.EqualFunc(p.evidence.Unreached, unreached, time.Time.Equal) {
+			tx.Notify(store.TopicLookup)
 		}
 		for _, contact := range p.evidence.Lookups {
 			if err := tx.RequestLookup(contact); err != nil {

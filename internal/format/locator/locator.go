@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -124,6 +125,9 @@ func (l Locator) OpenAddresses(sealed record.Record) (addresses []address.Addres
 
 // GetVersion returns the list version that a record claims, without verifying it.
 func GetVersion(sealed record.Record) uint32 { return uint32(sealed.Sequence >> 32) }
+
+// ComputeLastSequence returns the greatest sequence number of a record of version.
+func ComputeLastSequence(version uint32) uint64 { return uint64(version)<<32 | math.MaxUint32 }
 
 // Open returns the verified certificate in a record. It must be that of owner.
 func (l Locator) Open(sealed record.Record, owner cert.Fingerprint) (*cert.Certificate, error) {

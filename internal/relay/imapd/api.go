@@ -108,7 +108,7 @@ func (s *session) startAPI(c *command) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, asyncTimeout)
+	ctx, cancel := context.WithTimeout(s.attachWatcher(s.ctx), asyncTimeout)
 	started := &asyncRequest{tag: c.tag, cancel: cancel, done: make(chan struct{}), status: http.StatusInternalServerError}
 	s.asyncRequests, c.isPending = append(s.asyncRequests, started), true
 	go func() {
@@ -133,7 +133,9 @@ func (s *session) startAPI(c *command) error {
 	return nil
 }
 
+// completeAsyncRequests also reports the changes of the lookups that such requests have made.
 func (s *session) completeAsyncRequests() {
+	defer s.reportLookupChanges()
 	s.asyncRequests = slices.DeleteFunc(s.asyncRequests, func(request *asyncRequest) bool {
 		select {
 		case <-request.done:
@@ -153,6 +155,7 @@ func (s *session) completeAsyncRequests() {
 }
 
 func (s *session) cancelAsyncRequests() {
+	defer s.watcher.Close()
 	for _, request := range s.asyncRequests {
 		request.cancel()
 		<-request.done

@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/wire"
 )
@@ -51,6 +52,8 @@ type Dependencies struct {
 	// ServerMetadata has the function that returns the value of each server
 	// annotation (RFC 5464), by its name in lower case. "" stands for NIL.
 	ServerMetadata map[string]func(context.Context) string
+	// Records watches the lookups of asynchronous API requests.
+	Records *records.Service
 	// AddDeviceToken stores a token for push notifications.
 	AddDeviceToken func(ctx context.Context, owner address.Address, token string) error
 	MoveLinks      MoveLinks

@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/wire"
 	"example.org/vostok/internal/stack"
@@ -70,6 +71,8 @@ type session struct {
 	selection     *selection
 	changes       changeTracker
 	asyncRequests []*asyncRequest
+	// watcher is nil until the first asynchronous request.
+	watcher *records.Watcher
 }
 
 // command is one command while it runs.

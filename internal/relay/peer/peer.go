@@ -43,13 +43,14 @@ type Kind byte
 
 // The kinds of requests. Earlier releases have used the other numbers below 12.
 const (
-	KindRecords      Kind = 3
-	KindNotice       Kind = 6
-	KindQuery        Kind = 9
-	KindStream       Kind = 10
-	KindLargeMessage Kind = 11
-	KindMoveLink     Kind = 12
-	KindPartner      Kind = 13
+	KindRecords       Kind = 3
+	KindNotice        Kind = 6
+	KindQuery         Kind = 9
+	KindStream        Kind = 10
+	KindLargeMessage  Kind = 11
+	KindMoveLink      Kind = 12
+	KindPartner       Kind = 13
+	KindRecordChanges Kind = 14
 )
 
 // hasHeartbeats reports whether every relay that serves the kind sends heartbeats.

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,7 +42,10 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 		return nil, api.Errorf(api.CodeRateLimited, "account has exceeded %d bytes of record writes per day", accountBytesPerDay)
 	}
 	if areLookups(operations) {
-		return s.lookUp(ctx, owner, operations)
+		return s.lookups.lookUp(ctx, owner, operations)
+	}
+	if slices.ContainsFunc(operations, func(operation api.RecordOperation) bool { return operation.Watch }) {
+		return nil, api.Errorf(api.CodeInvalidRequest, "watch needs an exchange in which every operation is a read with is_lookup")
 	}
 	refund := s.chargeWrites(ctx, owner, operations)
 	usesSlots := writtenBytes > 0 && s.accountLoad.addRequest(time.Now(), owner.String(), s.slots.interval)
@@ -136,39 +140,44 @@ func (s *Service) applyOnRelay(ctx context.Context, domain string, operations []
 	if stack.Grow(); domain == s.options.Domain {
 		return s.Apply(ctx, domain, operations)
 	}
+	return callWithinTimeout(ctx, s, domain, func(ctx context.Context) ([]api.RecordResult, error) {
+		return s.sendExchange(ctx, domain, api.RecordExchange{Operations: operations})
+	})
+}
+
+// callWithinTimeout runs send, which asks the relay at domain, and records whether that is silent.
+func callWithinTimeout[Result any](ctx context.Context, s *Service, domain string, send func(context.Context) (Result, error)) (none Result, _ error) {
+	forward := func(ctx context.Context) (Result, error) {
+		timeout, start := s.options.Clock.ShortenTimeout(forwardTimeout), time.Now()
+		forwardCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		result, err := send(forwardCtx)
+		if ctx.Err() == nil {
+			// A slow failure, such as an unreachable host, delays exchanges like silence.
+			s.setSilent(domain, err != nil && time.Since(start) >= timeout/4)
+		}
+		return result, err
+	}
 	if s.shouldWait(domain) {
-		return s.forwardOperations(ctx, domain, operations)
+		return forward(ctx)
 	}
 	// The silence may have been a fault of this relay, and the device may go
 	// offline before a retry. So the request is sent, and only the wait is short.
 	type response struct {
-		results []api.RecordResult
-		err     error
+		result Result
+		err    error
 	}
 	responses := make(chan response, 1)
 	go func() {
-		results, err := s.forwardOperations(context.WithoutCancel(ctx), domain, operations)
-		responses <- response{results, err}
+		result, err := forward(context.WithoutCancel(ctx))
+		responses <- response{result, err}
 	}()
 	select {
 	case received := <-responses:
-		return received.results, received.err
+		return received.result, received.err
 	case <-time.After(s.options.Clock.ShortenTimeout(silentRelayWait)):
-		return nil, context.DeadlineExceeded
+		return none, context.DeadlineExceeded
 	}
-}
-
-// forwardOperations sends operations to domain, and records whether it is silent.
-func (s *Service) forwardOperations(ctx context.Context, domain string, operations []api.RecordOperation) ([]api.RecordResult, error) {
-	timeout, start := s.options.Clock.ShortenTimeout(forwardTimeout), time.Now()
-	forwardCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	results, err := s.sendExchange(forwardCtx, domain, api.RecordExchange{Operations: operations})
-	if ctx.Err() == nil {
-		// A slow failure, such as an unreachable host, delays exchanges like silence.
-		s.setSilent(domain, err != nil && time.Since(start) >= timeout/4)
-	}
-	return results, err
 }
 
 // getProbeInterval keeps the ratio to forwardTimeout when time is scaled.

@@ -33,18 +33,23 @@ func isBinary(body []byte) bool {
 	return len(body) > 0 && (body[0] == binaryVersion || body[0] == knownSequenceVersion)
 }
 
+// checkResponse takes the results of a call, and returns api.ErrUnsupported for a server without a record store.
+func checkResponse(domain string, response peer.Response, err error) error {
+	if foreign, isForeign := errors.AsType[*peer.NoLinkError](err); isForeign && foreign.ProbeStatus < http.StatusInternalServerError {
+		return api.ErrUnsupported
+	}
+	if err == nil && response.Status != peer.StatusOK {
+		return fmt.Errorf("relay %s answered with status %#x", domain, response.Status)
+	}
+	return err
+}
+
 // sendExchange has the relay at domain apply the operations, charged to this one.
 func (s *Service) sendExchange(ctx context.Context, domain string, exchange api.RecordExchange) ([]api.RecordResult, error) {
 	operations := exchange.Operations
 	response, err := s.callRelay(ctx, domain, exchange)
-	if foreign, isForeign := errors.AsType[*peer.NoLinkError](err); isForeign && foreign.ProbeStatus < http.StatusInternalServerError {
-		return nil, api.ErrUnsupported
-	}
-	if err != nil {
+	if err := checkResponse(domain, response, err); err != nil {
 		return nil, err
-	}
-	if response.Status != peer.StatusOK {
-		return nil, fmt.Errorf("relay %s answered with status %#x", domain, response.Status)
 	}
 	var decoded api.RecordResults
 	if isBinary(response.Body) {

@@ -7,6 +7,7 @@
 package records
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -43,6 +44,10 @@ const (
 	// and write the largest record to eight relays 64 times a day.
 	accountOperationsPerHour = 60000
 	accountBytesPerDay       = 64 << 20
+	// The cache of lookups and the subscriptions of other relays get these parts of
+	// the size of Options.Memory, in addition to it.
+	lookupMemoryDivisor, subscriptionMemoryDivisor = 4, 16
+	defaultBufferBytes                             = 256 << 20
 )
 
 var (
@@ -71,9 +76,10 @@ type Options struct {
 
 // Service is the record store of one relay. It is safe for concurrent use.
 type Service struct {
-	mixer   mixer
-	batcher batcher
-	slots   slots
+	lookups       *lookupService
+	subscriptions *subscriptions
+	batcher       batcher
+	slots         slots
 	// accountLoad counts the writes of accounts, and voucherLoad those to this store.
 	accountLoad, voucherLoad loadMeter
 	options                  Options
@@ -86,8 +92,8 @@ type Service struct {
 	// directory is nil until OpenDirectory.
 	directory *Directory
 
-	mutex    sync.Mutex
-	watchers map[record.Key]*watcher
+	mutex   sync.Mutex
+	waiters map[record.Key]*waiter
 	// silentUntil has the relays whose last exchange timed out.
 	silentUntil map[string]time.Time
 }
@@ -102,17 +108,20 @@ func New(options Options) *Service {
 		voucherBytes:      ratelimit.New[string](options.Clock, int(options.VoucherQuotaBytes), time.Hour),
 		accountGrowth:     ratelimit.New[address.Address](options.Clock, accountGrowthPerDay, 24*time.Hour),
 		clientGrowth:      ratelimit.New[string](options.Clock, clientGrowthPerDay, 24*time.Hour),
-		watchers:          map[record.Key]*watcher{},
+		waiters:           map[record.Key]*waiter{},
 		silentUntil:       map[string]time.Time{},
 	}
+	bufferBytes := cmp.Or(options.Memory.GetStats().Total, defaultBufferBytes)
+	s.lookups, s.subscriptions = newLookupService(s, options.ExpiryClock, bufferBytes/lookupMemoryDivisor), newSubscriptions(bufferBytes/subscriptionMemoryDivisor)
 	s.timers = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableTimers, s.expireRecord)
 	return s
 }
 
-// Run deletes expired records and maintains the directory until ctx is done.
+// Run deletes expired records and maintains the directory until ctx is done. Lookups then fail.
 func (s *Service) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
+	defer s.lookups.stop()
 	if s.directory != nil {
 		workers.Go(func() { s.directory.run(ctx) })
 	}
@@ -175,6 +184,7 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 	for index, operation := range operations {
 		if results[index].Error = s.checkOperation(voucher, operation); operation.Write == nil {
 			readCount.Add(1)
+			results[index].IsWatched = operation.Watch && s.subscriptions.subscribe(voucher, operation.Key)
 		}
 		hasWrites = hasWrites || operation.Write != nil && results[index].Error == nil
 	}
@@ -187,10 +197,10 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 			stored, err := loadRow(reader, operation.Key)
 			if err == nil && operation.Write != nil {
 				results[index], err = s.writeRecord(tx, voucher, operation, stored)
-			} else if stored.Sequence > operation.KnownSequence {
-				results[index].Record = stored.getRecord()
 			} else {
-				results[index].Unchanged = stored.Sequence != 0 && stored.Sequence == operation.KnownSequence
+				isWatched := results[index].IsWatched
+				results[index] = buildReadResult(stored.Sequence, stored.getRecord(), operation.KnownSequence)
+				results[index].IsWatched = isWatched
 			}
 			if err != nil {
 				return err
@@ -205,6 +215,14 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 	err := s.options.Store.UpdateWithin(ctx, s.computeCommitDelay(voucher), func(tx *store.Tx) error { return applyOperations(tx, tx) })
 	crashpoint.Reach("relay.records.after-write")
 	return results, err
+}
+
+// buildReadResult needs stored only if sequence, which is 0 for no record, exceeds knownSequence.
+func buildReadResult(sequence uint64, stored *record.Record, knownSequence uint64) api.RecordResult {
+	if sequence > knownSequence {
+		return api.RecordResult{Record: stored}
+	}
+	return api.RecordResult{Unchanged: sequence != 0 && sequence == knownSequence}
 }
 
 // computeCommitDelay returns 0 unless several vouchers keep the store busy.
@@ -257,7 +275,10 @@ func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.Record
 	}
 	tx.Set(buildKey(operation.Key), store.NewEncoder(1).Grow(countChargedBytes(written)).
 		PutUint(written.Sequence).PutBytes(written.Ciphertext).PutBytes(written.Signature).PutString(voucher).PutTime(now).Bytes())
-	tx.OnCommit(func() { s.notifyWatchers(operation.Key) })
+	tx.OnCommit(func() {
+		s.subscriptions.recordWrite(operation.Key)
+		s.notifyWaiters(operation.Key)
+	})
 	var result api.RecordResult
 	if stored.Sequence != 0 {
 		result.ReplacedBytes = countChargedBytes(stored.Record)

@@ -25,6 +25,7 @@ const (
 	flagError
 	flagKnownSequence
 	flagUnchanged
+	flagWatch
 )
 
 func selectFlag(isSet bool, flag uint64) uint64 {
@@ -58,7 +59,7 @@ func encodeOperations(operations []api.RecordOperation) []byte {
 	for _, operation := range operations {
 		encoder.PutUint(selectFlag(operation.Write != nil, flagRecord) | selectFlag(operation.IfSequence != nil, flagIfSequence) |
 			selectFlag(operation.MustNotGrow, flagMustNotGrow) | selectFlag(operation.IsFromNewAccount, flagNewAccount) |
-			selectFlag(operation.KnownSequence != 0, flagKnownSequence))
+			selectFlag(operation.KnownSequence != 0, flagKnownSequence) | selectFlag(operation.Watch, flagWatch))
 		putRecord(encoder.PutBytes(operation.Key[:]), operation.Write)
 		if operation.IfSequence != nil {
 			encoder.PutUint(*operation.IfSequence)
@@ -84,7 +85,7 @@ func decodeOperations(body []byte, relay string) ([]api.RecordOperation, error) 
 		}
 		operations[index] = api.RecordOperation{
 			Relay: relay, Key: record.Key(key), Write: readRecord(decoder, flags),
-			MustNotGrow: flags&flagMustNotGrow != 0, IsFromNewAccount: flags&flagNewAccount != 0,
+			MustNotGrow: flags&flagMustNotGrow != 0, IsFromNewAccount: flags&flagNewAccount != 0, Watch: flags&flagWatch != 0,
 		}
 		if flags&flagIfSequence != 0 {
 			operations[index].IfSequence = new(decoder.ReadUint())
@@ -99,7 +100,8 @@ func decodeOperations(body []byte, relay string) ([]api.RecordOperation, error) 
 func encodeResults(results []api.RecordResult) []byte {
 	encoder := store.NewEncoder(binaryVersion).PutUint(uint64(len(results)))
 	for _, result := range results {
-		encoder.PutUint(selectFlag(result.Record != nil, flagRecord) | selectFlag(result.Error != nil, flagError) | selectFlag(result.Unchanged, flagUnchanged))
+		encoder.PutUint(selectFlag(result.Record != nil, flagRecord) | selectFlag(result.Error != nil, flagError) | selectFlag(result.Unchanged, flagUnchanged) |
+			selectFlag(result.IsWatched, flagWatch))
 		encoder.PutUint(uint64(result.ReplacedBytes))
 		if putRecord(encoder, result.Record); result.Error != nil {
 			encoder.PutString(string(result.Error.Code)).PutString(result.Error.Message)
@@ -113,7 +115,10 @@ func decodeResults(body []byte) ([]api.RecordResult, error) {
 	results := make([]api.RecordResult, min(decoder.ReadCount(), api.MaxRecordOperations))
 	for index := range results {
 		flags, replacedBytes := decoder.ReadUint(), min(decoder.ReadUint(), record.MaxCiphertextSize+overheadBytes)
-		if results[index] = (api.RecordResult{ReplacedBytes: int(replacedBytes), Record: readRecord(decoder, flags), Unchanged: flags&flagUnchanged != 0}); flags&flagError != 0 {
+		results[index] = api.RecordResult{
+			ReplacedBytes: int(replacedBytes), Record: readRecord(decoder, flags), Unchanged: flags&flagUnchanged != 0, IsWatched: flags&flagWatch != 0,
+		}
+		if flags&flagError != 0 {
 			results[index].Error = &api.Error{Code: api.ErrorCode(decoder.ReadString()), Message: decoder.ReadString()}
 		}
 	}

@@ -39,7 +39,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 	imapDependencies := imapd.Dependencies{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger,
 		MaxMessageBytes: limits.MessageBytes, QuotaBytes: limits.ChatQuotaBytes, ServerMetadata: s.buildServerMetadata(),
-		ServeAPI: set.api.ServeTunneled, MoveLinks: set.moveLinks,
+		ServeAPI: set.api.ServeTunneled, MoveLinks: set.moveLinks, Records: set.records,
 	}
 	if set.push = s.buildPushService(set); set.push != nil {
 		imapDependencies.AddDeviceToken = set.push.AddToken
@@ -106,6 +106,7 @@ func (s *Server) buildHTTPHandler(set *services, apiHandler *httpd.Handler) http
 	mux.Handle("/", s.buildWebsite(set))
 	mux.HandleFunc("POST "+federation.PathMXDeliv, set.receiver.ServeMXDeliv)
 	set.peers.Handle(peer.KindRecords, set.records.ServePeer)
+	set.peers.Handle(peer.KindRecordChanges, set.records.ServePoll)
 	return mux
 }
 

@@ -8,8 +8,8 @@ import (
 	"example.org/vostok/internal/format/record"
 )
 
-// watcher is shared by the requests that wait for the next write to one key.
-type watcher struct {
+// waiter is shared by the requests that wait for the next write to one key.
+type waiter struct {
 	written     chan struct{}
 	waiterCount int
 }
@@ -26,7 +26,7 @@ func (s *Service) Wait(ctx context.Context, key record.Key, knownSequence uint64
 }
 
 func (s *Service) waitForWrite(ctx context.Context, key record.Key, knownSequence uint64, timeout <-chan time.Time) (result api.RecordResult, isFinal bool, err error) {
-	// Watching starts before the read, so that no write falls between them.
+	// Waiting starts before the read, so that no write falls between them.
 	current := s.addWaiter(key)
 	defer s.removeWaiter(key, current)
 	stored, err := s.Get(ctx, key)
@@ -43,31 +43,31 @@ func (s *Service) waitForWrite(ctx context.Context, key record.Key, knownSequenc
 	}
 }
 
-func (s *Service) addWaiter(key record.Key) *watcher {
+func (s *Service) addWaiter(key record.Key) *waiter {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.watchers[key]
+	current := s.waiters[key]
 	if current == nil {
-		current = &watcher{written: make(chan struct{})}
-		s.watchers[key] = current
+		current = &waiter{written: make(chan struct{})}
+		s.waiters[key] = current
 	}
 	current.waiterCount++
 	return current
 }
 
-func (s *Service) removeWaiter(key record.Key, current *watcher) {
+func (s *Service) removeWaiter(key record.Key, current *waiter) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if current.waiterCount--; current.waiterCount == 0 && s.watchers[key] == current {
-		delete(s.watchers, key)
+	if current.waiterCount--; current.waiterCount == 0 && s.waiters[key] == current {
+		delete(s.waiters, key)
 	}
 }
 
-func (s *Service) notifyWatchers(key record.Key) {
+func (s *Service) notifyWaiters(key record.Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if current := s.watchers[key]; current != nil {
+	if current := s.waiters[key]; current != nil {
 		close(current.written)
-		delete(s.watchers, key)
+		delete(s.waiters, key)
 	}
 }
