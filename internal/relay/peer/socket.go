@@ -19,6 +19,7 @@ type linkSocket struct {
 }
 
 func newLinkSocket(connection net.Conn) net.Conn {
+	preferBBR(connection)
 	return &linkSocket{CorkedConnection: network.CorkConnection(connection).(*network.CorkedConnection)}
 }
 

@@ -136,7 +136,6 @@ func (p *proxy) forward(source *net.TCPConn, served route) {
 func (p *proxy) copyStream(destination, source *net.TCPConn, served route, isReply bool) {
 	raw, err := source.SyscallConn()
 	var line *delayLine
-	path := pathState{RegionPath: served.Path}
 	for err == nil {
 		var buffer *[proxyBufferSize]byte
 		var length int
@@ -148,7 +147,7 @@ func (p *proxy) copyStream(destination, source *net.TCPConn, served route, isRep
 			if !served.IsUncounted {
 				p.forwardedBytes.Add(int64(length))
 			}
-			delay := p.links.getPropagationDelay(served) + path.computeDelay(length, time.Now())
+			delay := p.links.getPropagationDelay(served) + served.Path.computeDelay(length)
 			if delay > 0 && line == nil {
 				line = startDelayLine(destination)
 			}

@@ -32,29 +32,13 @@ const (
 	minRetransmissionDelay = 200 * time.Millisecond
 )
 
-// pathState is one direction of one connection on a RegionPath.
-type pathState struct {
-	RegionPath
-	// idleAt is when the congestion window has no unacknowledged bytes.
-	idleAt time.Time
-}
-
-// computeDelay returns how long a segment of byteCount bytes takes. A lost packet is sent again after a timeout.
-// Loss also limits the congestion window, to the mean that Mathis et al. derive for TCP Reno.
-func (p *pathState) computeDelay(byteCount int, now time.Time) time.Duration {
-	if p.Loss == 0 {
-		return p.Delay
+// computeDelay returns how long a segment of byteCount bytes takes. A lost packet is sent again after
+// a timeout. Loss does not limit the rate, because links use BBR.
+func (p RegionPath) computeDelay(byteCount int) time.Duration {
+	if packetCount := math.Ceil(float64(byteCount) / packetBytes); p.Loss > 0 && rand.Float64() >= math.Pow(1-p.Loss, packetCount) {
+		return p.Delay + p.RoundTrip + minRetransmissionDelay
 	}
-	windowBytes := packetBytes * math.Sqrt(1.5/p.Loss)
-	if p.idleAt.Before(now) {
-		p.idleAt = now
-	}
-	p.idleAt = p.idleAt.Add(time.Duration(float64(p.RoundTrip) * float64(byteCount) / windowBytes))
-	delay := p.Delay + max(p.idleAt.Sub(now)-p.RoundTrip, 0)
-	if packetCount := math.Ceil(float64(byteCount) / packetBytes); rand.Float64() >= math.Pow(1-p.Loss, packetCount) {
-		delay += p.RoundTrip + minRetransmissionDelay
-	}
-	return delay
+	return p.Delay
 }
 
 // setRegions completes the route of a view, whose source is in region, or in none if that is 0.

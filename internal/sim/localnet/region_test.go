@@ -16,14 +16,11 @@ func TestRegionPartitionStallsOnlyRoutesThatLeaveOrEnterTheRegion(t *testing.T) 
 	}
 }
 
-func TestLossLimitsTheRateOfAConnection(t *testing.T) {
-	path := pathState{RegionPath: RegionPath{RoundTrip: 100 * time.Millisecond, Delay: 50 * time.Millisecond, Loss: 0.005}}
-	now, delay := time.Now(), time.Duration(0)
-	for range 100 {
-		delay = path.computeDelay(25_000, now)
-	}
-	// The window is 25 kB, and the last segment may have been sent again.
-	if delay < 9900*time.Millisecond || delay > 10300*time.Millisecond {
-		t.Errorf("2.5 MB took %v, expected about 10s", delay)
+func TestLostPacketDelaysItsSegment(t *testing.T) {
+	for loss, expected := range map[float64]time.Duration{0: 50 * time.Millisecond, 1: 350 * time.Millisecond} {
+		path := RegionPath{RoundTrip: 100 * time.Millisecond, Delay: 50 * time.Millisecond, Loss: loss}
+		if delay := path.computeDelay(1); delay != expected {
+			t.Errorf("the delay at a loss of %v is %v, expected %v", loss, delay, expected)
+		}
 	}
 }

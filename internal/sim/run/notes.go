@@ -24,7 +24,7 @@ func listNotes(settings *scenario.Scenario) []string {
 		notes = append(notes, "A process that a disk or clock fault can hit runs on a simulated disk, which skips the fsync system call.")
 	}
 	if network := settings.Network; network.Regions > 1 {
-		notes = append(notes, fmt.Sprintf("Proxies emulated %d regions, with round trips of %v and the delays and TCP rates of %.4g%% packet loss between their relays.",
+		notes = append(notes, fmt.Sprintf("Proxies emulated %d regions, with round trips of %v and the delays of %.4g%% packet loss between their relays.",
 			network.Regions, network.RegionRoundTrips, 100*network.RegionLoss))
 	}
 	if settings.TimeScale != 1 {
