@@ -177,6 +177,10 @@ func isExpectedRefusal(err error, addresses []client.Address, removed client.Add
 // sendMessage sends without fetching first, so an offline user writes to the
 // addresses that the device knew when it last ran.
 func (d *device) sendMessage(ctx context.Context, message population.Message) error {
+	// Each send would wait for its timeout, which puts a frequent writer far behind the schedule.
+	if d.hasOnlyLostRelays() {
+		return nil
+	}
 	fingerprint, err := d.host.keyring.getFingerprint(message.Recipient)
 	if err != nil {
 		return err

@@ -26,6 +26,8 @@ import (
 const (
 	// userAuditTimeout is the real time in which one user's audit must finish.
 	userAuditTimeout = 10 * time.Minute
+	// minAuditOverrun is how long the users in progress at Settings.AuditDeadline may still take.
+	minAuditOverrun = time.Minute
 	// maxMailboxAttempts outlasts a change of leader on an overloaded host.
 	maxMailboxAttempts = 8
 	// auditsPerCore keeps the cores busy while audits wait for round trips.
@@ -40,10 +42,14 @@ const (
 // client, whose contacts and inbox are recorded. So does one device of as many
 // further users as fit into audit.apply_time.
 func (h *Host) auditUsers(ctx context.Context, start time.Time) error {
+	var userDeadline time.Time
 	started := time.Now()
 	users := h.startAudit(start)
 	// In order of index, all hosts would load the same relay at the same time.
 	rand.Shuffle(len(users), func(a, b int) { users[a], users[b] = users[b], users[a] })
+	if deadline := h.settings.AuditDeadline; !deadline.IsZero() {
+		userDeadline = deadline.Add(max(h.settings.LossDetectionTimeout, minAuditOverrun))
+	}
 	var failureCount atomic.Int64
 	var firstFailure error
 	var position atomic.Int64
@@ -52,7 +58,7 @@ func (h *Host) auditUsers(ctx context.Context, start time.Time) error {
 			h.Append(history.Event{Kind: history.AuditSkipped, User: uint32(user), At: h.GetElapsed()})
 			return nil
 		}
-		ctx, cancel := context.WithTimeout(ctx, userAuditTimeout)
+		ctx, cancel := context.WithDeadline(ctx, clock.Earliest(userDeadline, time.Now().Add(userAuditTimeout)))
 		defer cancel()
 		progress := float64(position.Add(1)-1) / float64(len(users))
 		deadline := computeApplyDeadline(h.settings.Scenario.Audit.ApplyTime.Duration, progress, h.users.GetRelayLoad(user))

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/population"
@@ -47,6 +49,25 @@ func TestAuditStopsWaitingForARelayThatIsLostMeanwhile(t *testing.T) {
 	h.logger = slog.New(slog.DiscardHandler)
 	if events, err := h.readMailbox(t.Context(), 0, account, nil); err != nil || events != nil {
 		t.Errorf("readMailbox = %v, %v; expected no events and no error", events, err)
+	}
+}
+
+func TestUserWithOnlyLostRelaysSendsNothing(t *testing.T) {
+	t.Parallel()
+	h := openSeedingHost(t, loadPopulation(t))
+	var id DeviceID
+	for h.users.GetDeviceCount(id.User) > 1 {
+		id.User++
+	}
+	d := &device{host: h, id: id, ownList: cert.RelayList{Addresses: []address.Address{"a@relay1.test", "b@relay2.test"}}}
+	for _, lost := range [][]string{{"relay1.test"}, {"relay1.test", "relay2.test"}} {
+		if err := h.settings.WriteLostRelays(lost); err != nil || d.hasOnlyLostRelays() != (len(lost) == 2) {
+			t.Fatalf("with the lost relays %v, hasOnlyLostRelays is %t with error %v", lost, d.hasOnlyLostRelays(), err)
+		}
+	}
+	// The device has no client, which any attempt would need.
+	if err := d.sendMessage(t.Context(), population.Message{}); err != nil {
+		t.Error(err)
 	}
 }
 

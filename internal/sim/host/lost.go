@@ -51,3 +51,9 @@ func (d *device) hasLostRelay() bool {
 	return slices.ContainsFunc(d.host.users.ListUsedDomains(d.id.User), d.host.isRelayLost) ||
 		slices.ContainsFunc(d.getOwnList().Addresses, func(own address.Address) bool { return d.host.isRelayLost(own.Domain()) })
 }
+
+// hasOnlyLostRelays reports whether every current address of the user is on a lost host.
+func (d *device) hasOnlyLostRelays() bool {
+	return !isMissing(d.host.settings.getLostRelaysPath()) &&
+		!slices.ContainsFunc(d.getOwnList().Addresses, func(own address.Address) bool { return !d.host.isRelayLost(own.Domain()) })
+}

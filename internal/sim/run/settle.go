@@ -58,6 +58,9 @@ func (r *runner) startStallSampling(ctx context.Context) (stop func()) {
 }
 
 func (r *runner) isSettled(status server.Status) bool {
+	if slices.Contains(r.getLostRelays(), status.Domain) {
+		return true // This is the last of its three nodes.
+	}
 	hasLostHost := len(r.result.LostHosts) > 0
 	if hasLostHost && status.Cluster != nil && status.Cluster.Nodes[status.Cluster.Node-1].Leader != 0 {
 		status.Cluster = nil // A lost node does not return.
