@@ -228,7 +228,7 @@ func (n *Network) restart(index int, witnessTimeout time.Duration) {
 	member := n.nodes[index]
 	options := server.Options{
 		Network: n.network, Logger: n.options.Logger.With("relay", member.config.Domain), Listeners: map[network.Service]net.Listener{},
-		WitnessTimeout: witnessTimeout,
+		WitnessTimeout: witnessTimeout, KeepsNoCopies: true,
 	}
 	for service, socket := range member.sockets {
 		options.Listeners[service] = socket.Attach()

@@ -127,6 +127,8 @@ type Service struct {
 	stateHooks  []func(*store.Tx, address.Address)
 	loginHooks  []func(*store.Tx, Account)
 	gate        Gate
+	// findCopy is nil without KeepCopies.
+	findCopy func(context.Context, address.Address) []byte
 }
 
 // New returns a Service.

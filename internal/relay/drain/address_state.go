@@ -50,6 +50,9 @@ func (s *Service) applyAssertion(tx *store.Tx, current *state, next assertion) (
 	} else if err != nil || !next.overrules(current) {
 		return false, err
 	}
+	if next.Version > current.version || current.isOverride {
+		defer s.putCopy(tx, current, next.phase)
+	}
 	current.version = next.Version
 	switch next.phase {
 	case phaseDraining:
@@ -79,6 +82,7 @@ func (s *Service) assertOnRetired(tx *store.Tx, current *state, next assertion, 
 		return refusal
 	}
 	current.version, current.forwardedUID = next.Version, 0
+	s.putCopy(tx, current, phaseActive)
 	return s.options.Accounts.Reactivate(tx, current.owner)
 }
 

@@ -54,8 +54,12 @@ func (s *Service) prepareOverride(tx *store.Tx, owner address.Address, forwardTo
 
 func (s *Service) applyOverride(tx *store.Tx, current *state, forwardTo []address.Address) error {
 	if len(forwardTo) == 0 {
+		if current.isActive() {
+			defer s.putCopy(tx, current, phaseActive)
+		}
 		return s.stopForwarding(tx, current)
 	}
+	defer s.putCopy(tx, current, phaseDraining)
 	current.isOverride = true
 	s.scheduleBacklog(tx, current)
 	return s.setForwarding(tx, current, forwardTo)

@@ -188,6 +188,9 @@ func (s *Service) GetUIDSkip() uint64 { return s.epoch.Load().uidSkip }
 
 func (e *epoch) formatID() string { return strconv.FormatUint(e.id, 16) }
 
+// IsRecovering reports whether the relay may have lost accounts recently. Load must have returned.
+func (s *Service) IsRecovering() bool { return s.isRecovering(*s.epoch.Load()) }
+
 func (s *Service) isRecovering(current epoch) bool {
 	return !current.recoveredAt.IsZero() && s.expiryClock.Now().Sub(current.recoveredAt) < recoveryPeriod
 }

@@ -6,11 +6,15 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
 )
+
+// In all these tests, no other relay can be the witness.
 
 func TestKnownIssueStrangerTakesAChosenNameAfterARestore(t *testing.T) {
 	t.Parallel()
@@ -35,7 +39,6 @@ func TestKnownIssueRestoreLocksOutAChosenName(t *testing.T) {
 	knownissue.ExpectFailure(t, err == nil, "the owner's login returned %v", err)
 }
 
-// No other relay can be the witness.
 func TestKnownIssueRestoreWithoutItsRecordOrAWitnessLowersUIDs(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
@@ -49,7 +52,6 @@ func TestKnownIssueRestoreWithoutItsRecordOrAWitnessLowersUIDs(t *testing.T) {
 	knownissue.ExpectFailure(t, after.UID >= before.UID, "the cursor went from %+v to %+v", before, after)
 }
 
-// No other relay can be the witness.
 func TestKnownIssueCopyFromBeforeTheGrowthServesWithoutAWitness(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
@@ -61,4 +63,18 @@ func TestKnownIssueCopyFromBeforeTheGrowthServesWithoutAWitness(t *testing.T) {
 	relays.Restart(0)
 	err = relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address)
 	knownissue.ExpectFailure(t, err != nil, "the copy accepts mail without the other nodes")
+}
+
+func TestKnownIssueRestoreLosesADrain(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	mover, target, sender := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0)
+	restore := backUpRelay(t, relays)
+	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
+	requireNoError(t, err)
+	restore()
+	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), mover.Address))
+	relays.WaitUntilSettled()
+	count := len(relays.FetchMail(target))
+	knownissue.ExpectFailure(t, count == 1, "the new address has %d messages, expected 1", count)
 }

@@ -47,6 +47,9 @@ type Options struct {
 	// WitnessTimeout is the real time for which a one-node relay waits for other relays to say
 	// whether its store is an old copy. It defaults to 2 s. With a negative one, none is heard.
 	WitnessTimeout time.Duration
+	// KeepsNoCopies keeps chosen names and drains off the witnesses, so that a restore loses them. It is for tests of
+	// what devices repair, which the asynchronous copies would race with; see journal/witness-copies.md.
+	KeepsNoCopies bool
 }
 
 func (o Options) applyDefaults(config Config) Options {

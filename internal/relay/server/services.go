@@ -58,6 +58,8 @@ type services struct {
 
 	// outdated gets at most one value, from the witness task of a leader.
 	outdated chan *witness.OutdatedError
+	// copies is nil with Options.KeepsNoCopies.
+	copies *witness.Copies
 
 	cancel     context.CancelFunc
 	sockets    []net.Listener

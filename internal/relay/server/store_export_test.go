@@ -25,3 +25,12 @@ func (s *Server) ReadWitnessedGeneration(ctx context.Context, client *api.Client
 	}
 	return sealed.Sequence
 }
+
+// CountPendingCopies returns the number of values that the relay has yet to write to a witness.
+func (s *Server) CountPendingCopies() (count int) {
+	_ = s.useServices(func(set *services) error {
+		count = set.copies.CountPending()
+		return nil
+	})
+	return count
+}

@@ -75,7 +75,9 @@ func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 		Options: s.buildWitnessOptions(), UIDSkip: set.mailboxes.GetUIDSkip(), OverwritesRecords: s.ignoresWitnesses,
 		Exchange: set.records.ExchangeBatch, SuggestRelays: set.records.GetDirectory().Suggest,
 	}
+	runCopies := s.newCopiesTask(set)
 	return func(ctx context.Context) (err error) {
+		set.goroutines.Go(func() { runCopies(ctx) })
 		if publisher.IsCluster, err = replica.IsReplicated(publisher.Store); err != nil {
 			return err
 		}
@@ -94,6 +96,23 @@ func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 			s.stopServing(err)
 		}
 		return err
+	}
+}
+
+// newCopiesTask must precede the first transaction of set.
+func (s *Server) newCopiesTask(set *services) func(context.Context) {
+	if s.options.KeepsNoCopies {
+		return func(context.Context) {}
+	}
+	copies := witness.NewCopies(s.buildWitnessOptions(), set.records.ExchangeBatch)
+	set.accounts.KeepCopies(copies, set.mailboxes.IsRecovering)
+	set.drains.KeepCopies(copies)
+	set.copies = copies
+	return func(ctx context.Context) {
+		set.goroutines.Go(func() { copies.Run(ctx) })
+		if err := copies.Recover(ctx, set.drains.ApplyCopies); err != nil && ctx.Err() == nil {
+			s.options.Logger.Error("cannot recover the drains that are newer than the store; the next start tries again", "error", err)
+		}
 	}
 }
 

@@ -63,6 +63,7 @@ func (s *state) addWitnesses(candidates []string) {
 
 // MarkTakeover records that the operator has chosen this store to replace every other copy, as by a restore.
 func MarkTakeover(tx *store.Tx) error {
+	markOutdated(tx)
 	current, err := loadState(tx)
 	if current.isTakingOver = true; err == nil {
 		current.save(tx)

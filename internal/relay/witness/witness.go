@@ -4,6 +4,7 @@
 // [Run] commits each generation to the store before it publishes it, so a witness has a greater
 // one only if the store is an old copy. [Check] looks for that before a one-node relay serves.
 // A witness can withhold the record or replay an earlier one, and neither stops the relay.
+// [Copies] keeps on the witnesses what a restore must not lose, and no device repeats.
 package witness
 
 import (
@@ -120,6 +121,7 @@ func (e *OutdatedError) ContinueAbove(ctx context.Context, options Options, skip
 		}
 		local.generation = max(local.generation, e.newest.generation)
 		local.save(tx)
+		markOutdated(tx)
 		return skipUIDs(tx, e.newest.uidSkip)
 	})
 	if err == nil {
@@ -178,8 +180,7 @@ type Publisher struct {
 	UIDSkip uint64
 	// OverwritesRecords makes Run continue above any other copy's generation without an error.
 	OverwritesRecords bool
-	// Exchange runs record operations on other relays.
-	Exchange func(context.Context, []api.RecordOperation) []api.RecordResult
+	Exchange          ExchangeFunc
 	// SuggestRelays returns candidates for witnesses.
 	SuggestRelays func() []string
 }

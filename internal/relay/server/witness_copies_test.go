@@ -1,0 +1,86 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay/relaytest"
+)
+
+// startRelayWithCopies returns a network in which the second relay is the witness of the first.
+func startRelayWithCopies(t *testing.T) *relaytest.Network {
+	t.Parallel()
+	return relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(index int, options *server.Options) { options.KeepsNoCopies = index > 0 }})
+}
+
+// waitWithRetries also passes the backoffs that follow a timeout on a busy machine. Its jumps add up to less than a drain.
+func waitWithRetries(relays *relaytest.Network, description string, condition func() bool) {
+	checkCount := 0
+	relays.WaitUntil(description, func() bool {
+		if checkCount++; checkCount%100 == 0 && checkCount <= 10_000 {
+			relays.Clock().Jump(10 * time.Minute)
+		}
+		return condition()
+	})
+}
+
+func waitForCopies(relays *relaytest.Network) {
+	waitWithRetries(relays, "the witness has the copies", func() bool { return relays.Server(0).CountPendingCopies() == 0 })
+}
+
+func TestChosenNameKeepsItsPasswordAcrossARestore(t *testing.T) {
+	relays := startRelayWithCopies(t)
+	restore := backUpRelay(t, relays)
+	owner := relays.CreateAccount(0)
+	waitForCopies(relays)
+	restore()
+	_, err := relays.Server(0).SetSignUp(t.Context(), server.SignUpSettings{Mode: admission.SignUpByInvitation})
+	requireNoError(t, err)
+	stranger := api.Credentials{Address: owner.Address, Password: owner.Password + "OTHER"}
+	// A login that meets no answer from the witness is refused too, since sign-up is closed.
+	waitWithRetries(relays, "the stranger's login has brought the account back", func() bool {
+		if _, err := relays.API().CreateAccount(t.Context(), stranger); err == nil {
+			t.Fatalf("the relay gave %s to another password", owner.Address)
+		}
+		_, err := relays.Server(0).ManageAccount(t.Context(), server.AccountRequest{Address: owner.Address.String(), Action: server.AccountShow})
+		return err == nil
+	})
+	_, err = relays.API().CreateAccount(t.Context(), owner)
+	requireNoError(t, err)
+}
+
+func TestRestoredRelayRecoversTheStatesOfItsAddresses(t *testing.T) {
+	relays := startRelayWithCopies(t)
+	mover, forwarded, returned, unforwarded := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0)
+	target, sender := relays.CreateAccount(1), relays.CreateAccount(1)
+	drain := api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1}
+	_, err := relays.API().PutDrain(t.Context(), returned, drain)
+	requireNoError(t, err)
+	setForward := func(owner api.Credentials, forwardTo ...string) {
+		_, err := relays.Server(0).SetForward(t.Context(), server.Forward{Address: owner.Address.String(), ForwardTo: forwardTo})
+		requireNoError(t, err)
+	}
+	setForward(unforwarded, target.Address.String())
+	restore := backUpRelay(t, relays)
+	_, err = relays.API().PutDrain(t.Context(), mover, drain)
+	requireNoError(t, err)
+	setForward(forwarded, target.Address.String())
+	setForward(unforwarded)
+	requireNoError(t, relays.API().DeleteDrain(t.Context(), returned, 2))
+	waitForCopies(relays)
+	restore()
+	for _, recipient := range []api.Credentials{mover, forwarded} {
+		requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), recipient.Address))
+	}
+	waitWithRetries(relays, "both messages are forwarded", func() bool { return len(relays.FetchMail(target)) == 2 })
+	for _, stopped := range []api.Credentials{returned, unforwarded} {
+		info, err := relays.Server(0).ManageAccount(t.Context(), server.AccountRequest{Address: stopped.Address.String(), Action: server.AccountShow})
+		if err != nil || len(info.ForwardTo) > 0 || relays.GetStatus(0).Drains != 2 {
+			t.Errorf("an address whose drain was stopped is %+v with the error %v, expected no drain", info, err)
+		}
+	}
+}
