@@ -34,9 +34,9 @@ func describeAutoMove(move client.AutoMove) string {
 	case move.Problem != "":
 		text = fmt.Sprintf("the automatic replacement of %s has failed, and will be retried: %s", move.Address, terminal.EscapeLine(strings.ReplaceAll(move.Problem, "\n", "; ")))
 	case len(move.Targets) == 0:
-		text = fmt.Sprintf("%s will be removed automatically from %s, since you have an address on a suggested relay", move.Address, formatTime(move.At)) + optOut
+		text = fmt.Sprintf("%s will be removed automatically on %s, since you have an address on a suggested relay", move.Address, formatTime(move.At)) + optOut
 	default:
-		text = fmt.Sprintf("%s will be replaced automatically from %s, with an address on %s", move.Address, formatTime(move.At), move.Targets[0]) + optOut
+		text = fmt.Sprintf("%s will be replaced automatically on %s with an address on %s", move.Address, formatTime(move.At), move.Targets[0]) + optOut
 	}
 	if move.Cause == client.AutoMoveCauseOutage {
 		return fmt.Sprintf("other relays confirm that %s is down; if it stays so, %s", move.Address.Domain(), text)

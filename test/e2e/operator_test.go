@@ -50,7 +50,7 @@ func TestOperatorClosesARelayAndUserFollowsTheSuggestion(t *testing.T) {
 		}
 		return nil
 	})
-	requireOutput(t, asAlice("inbox"), true, "warning: your relay relay1.test shuts down")
+	requireOutput(t, asAlice("inbox"), true, "warning: your relay relay1.test shuts down", "will be replaced automatically")
 	requireOutput(t, asAlice("move"), true, "@relay2.test")
 	requireOutput(t, asOperator("forward", bob.listOwnAddresses()[0], "bob@relay2.test"), true, "is forwarded to bob@relay2.test")
 	requireOutput(t, asOperator("status"), true, "2 (addresses: 2 draining, 0 retired)", date+", suggesting relay2.test, relay9.test")

@@ -1,0 +1,48 @@
+# Automatic moves
+
+## Problem
+
+A running client that had a shutdown notice stayed through the closing date and the relay's death. Moving it
+is easy. The difficulty is that up to 16 devices of one account, which may not hear from each other, must make one change,
+and that 350,000 accounts must not act in the same minute.
+
+## One change
+
+| Option | Outcome |
+|---|---|
+| One elected device moves | Not built: it may be the one that never returns. |
+| The whole change is deterministic, its time included | Not built: a device that returns after 40 days would date a change whose hold and drain are already over. |
+| Changes with one ID merge, and the later time wins | Not built: the earlier version would vanish from the history from which the release record is computed, although a holder may have its upload. |
+| Equal login and ID, and nothing else | The list is right, but there are two changes and two uploads, and a refusal of one device gives the account two addresses. |
+| A compare-and-swap on the target's copy of the account record | The first version (e8f6d28f). In 363 generated runs with 552 moves, it made two changes in one run with record relays: two devices returned together, only one had the notice, and they claimed on different relays. |
+| A compare-and-swap on the first record relay that answers (kept) | One more request between relays per move. The loser leaves an empty account behind if its target was another. |
+
+The login is still derived, so a crash after the sign-up costs no second account. The devices start 20 seconds apart, so
+that normally only one signs up and encrypts the updates. That does nothing for devices that return together after the time.
+
+Two of those 363 runs had no record relays, and there the devices never found each other again: one had moved, and the other, which knew only
+the dead relay, selected a partner. Two rules removed that. A device without a working record relay reads the account record
+on all of its candidates. And once a device without the notice can move too, all devices put the partners before the suggestions.
+
+## The weights
+
+A manual move asks each suggestion for its free accounts. That figure falls during the surge, so two devices would draw from
+different weights. The closing relay therefore reads them once, and publishes them with the notice.
+
+## Requests
+
+The client used to read `/info` only after a notice mail. Partners must be known before the relay dies, so it now does so
+daily, on the open IMAP connection. Asking the partners at each lost connection would turn a relay's restart into one TLS handshake
+per online user on each partner. A running device waits 10 minutes first, and a starting one asks at once.
+
+## What the generated runs showed
+
+Of the first 248 runs, three ended with a user on a dead relay. The one that was traced had moved there by hand and gone offline, so the device had never
+read that relay's partners. They are now stored from the answer to the sign-up, and all three pass.
+
+The first version acted on a partner's closing date only if the partner also reported an outage, which takes one to two hours, and then spread those moves over another hour. Devices that have
+missed a whole notice period return at different times anyway, so they now move at once.
+
+The checker knew one kind of device without a relay: one that stays so to the end. An automatic move ends that state, so the period now ends there.
+
+The demo failed at first, because the scheduler rounded every wait up to 5 seconds.
