@@ -72,7 +72,7 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 	var isSimulated, staysFull bool
 	command := &cobra.Command{
 		Use:     "run",
-		Short:   "Serve until SIGINT or SIGTERM; SIGHUP reloads the certificate",
+		Short:   "Serve until SIGINT or SIGTERM; SIGHUP reloads the limits and the certificate",
 		Example: "  vostok relay run --dir /var/lib/vostok",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -140,6 +140,8 @@ func (c *relayCommands) serveRelay(ctx context.Context, config server.Config, op
 		select {
 		case <-reloads:
 			running.ReloadCertificate()
+			limits, _ := running.ReloadLimits() // It logs its error.
+			governor.LimitHeap(limits.GetMemoryBytes())
 		case <-minimizable:
 			return true, running.Close()
 		case <-ctx.Done():

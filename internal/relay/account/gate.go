@@ -26,6 +26,8 @@ var (
 type Gate interface {
 	AdmitLogin(ctx context.Context) error
 	AdmitSignUp(ctx context.Context) error
+	// CountSignUp runs in the transaction that creates an admitted account. An error cancels that.
+	CountSignUp(tx *store.Tx) error
 	RecordWrongPassword(ctx context.Context)
 }
 
@@ -34,6 +36,7 @@ type openGate struct{}
 
 func (openGate) AdmitLogin(context.Context) error    { return nil }
 func (openGate) AdmitSignUp(context.Context) error   { return nil }
+func (openGate) CountSignUp(*store.Tx) error         { return nil }
 func (openGate) RecordWrongPassword(context.Context) {}
 
 func buildCountKey(state State) store.Key { return store.NewKey(tableCounts).AppendByte(byte(state)) }

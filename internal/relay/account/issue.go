@@ -73,7 +73,7 @@ func (s *Service) IssueAccountIf(ctx context.Context, seed string, check func(co
 		}
 		return check(ctx)
 	}
-	if account, err = s.logIn(ctx, owner, password, admit); err != nil {
+	if account, err = s.logIn(ctx, owner, password, true, admit); err != nil {
 		return Account{}, "", err
 	}
 	return account, password, nil

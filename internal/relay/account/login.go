@@ -51,11 +51,12 @@ func (s *Service) ExplainRetirement(ctx context.Context) error {
 // Login is like Authenticate, but also accepts a retired account. Use it for
 // operations that fetch or acknowledge mail.
 func (s *Service) Login(ctx context.Context, owner address.Address, password string) (Account, error) {
-	return s.logIn(ctx, owner, password, func(ctx context.Context) error { return s.admitCreation(ctx, owner, password) })
+	return s.logIn(ctx, owner, password, false, func(ctx context.Context) error { return s.admitCreation(ctx, owner, password) })
 }
 
-// logIn creates a missing account unless admit returns an error.
-func (s *Service) logIn(ctx context.Context, owner address.Address, password string, admit func(context.Context) error) (account Account, err error) {
+// logIn creates a missing account unless admit returns an error. isIssuing means that the credentials are
+// new. Otherwise issued ones belong to an account that the relay has lost, and takes back whatever its capacity.
+func (s *Service) logIn(ctx context.Context, owner address.Address, password string, isIssuing bool, admit func(context.Context) error) (account Account, err error) {
 	account, found, err := s.findAccount(ctx, owner)
 	if err == nil {
 		err = s.admitLogin(ctx, account.verifier, password)
@@ -67,7 +68,7 @@ func (s *Service) logIn(ctx context.Context, owner address.Address, password str
 		if err := admit(ctx); err != nil {
 			return Account{}, err
 		}
-		if account, err = s.signUp(ctx, owner, password); errors.Is(err, ErrExists) {
+		if account, err = s.signUp(ctx, owner, password, isIssuing || !s.isIssuedPassword(owner, password)); errors.Is(err, ErrExists) {
 			return s.Login(ctx, owner, password)
 		}
 		return account, err
@@ -163,7 +164,7 @@ func (s *Service) recordLogin(account *Account) {
 	account.LastLogin = now
 }
 
-func (s *Service) signUp(ctx context.Context, owner address.Address, password string) (Account, error) {
+func (s *Service) signUp(ctx context.Context, owner address.Address, password string, isNew bool) (Account, error) {
 	unlock, err := s.clients.lock(ctx, !drainorder.IsGeneratedPassword(password))
 	if err != nil {
 		return Account{}, err
@@ -180,6 +181,9 @@ func (s *Service) signUp(ctx context.Context, owner address.Address, password st
 			return fmt.Errorf("this relay accepts no new accounts until its operator has checked its storage; %w", ErrLimited)
 		}
 		err := s.insertAccount(tx, account)
+		if err == nil && isNew {
+			err = s.gate.CountSignUp(tx)
+		}
 		if hook, found := ctx.Value(signUpHookKey{}).(SignUpHook); found && err == nil {
 			err = hook(tx, owner)
 		}

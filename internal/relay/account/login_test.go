@@ -22,6 +22,7 @@ type countingGate struct {
 	wrongCount atomic.Int32
 }
 
+func (g *countingGate) CountSignUp(*store.Tx) error         { return nil }
 func (g *countingGate) AdmitSignUp(context.Context) error   { return nil }
 func (g *countingGate) RecordWrongPassword(context.Context) { g.wrongCount.Add(1) }
 func (g *countingGate) AdmitLogin(context.Context) error {

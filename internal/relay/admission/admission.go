@@ -35,8 +35,10 @@ type Limits struct {
 	Connections int
 	// RecipientsPerHour bounds the mail and the updates that one account sends.
 	RecipientsPerHour int
-	// GetFreeDiskBytes, unless nil, bounds the capacity that the relay advertises.
-	GetFreeDiskBytes func() uint64
+	// AccountsPerConnection is how many new accounts are expected to share one connection.
+	AccountsPerConnection int
+	// GetFreeDiskBytes bounds the new accounts, unless it is nil or fails.
+	GetFreeDiskBytes func() (uint64, error)
 
 	// The remaining limits apply to each client outside ExemptNetworks.
 	ConnectionsPerClient int
@@ -50,7 +52,7 @@ type Limits struct {
 // Gate enforces Limits. It implements account.Gate, and is safe for concurrent
 // use.
 type Gate struct {
-	limits        Limits
+	limits        atomic.Pointer[Limits]
 	store         *store.Store
 	clock         *clock.Clock
 	memory        *budget.Budget
@@ -73,24 +75,36 @@ type Gate struct {
 
 // New returns a Gate for the accounts in database. memory may be nil.
 func New(database *store.Store, timeSource *clock.Clock, memory *budget.Budget, limits Limits) *Gate {
-	for _, limit := range []*int{
-		&limits.Connections, &limits.RecipientsPerHour, &limits.ConnectionsPerClient, &limits.SignUpsPerHour,
-		&limits.FailedLoginsPerHour, &limits.NewRecipientsPerHour,
-	} {
-		*limit = cmp.Or(*limit, math.MaxInt32)
-	}
 	gate := &Gate{
-		limits: limits, store: database, clock: timeSource, memory: memory, uploads: budget.New(uploadSlots), handshakes: newProcessorBudget(),
+		store: database, clock: timeSource, memory: memory, uploads: budget.New(uploadSlots), handshakes: newProcessorBudget(),
 		computations: newProcessorBudget(), work: ratelimit.New[budget.Owner](timeSource, workBurst, workPeriod),
 		freeWork:      ratelimit.New[budget.Owner](timeSource, freeWorkBurst, workPeriod),
 		sharedWork:    ratelimit.New[struct{}](timeSource, processorCount*sharedWorkRate, time.Second),
-		recipients:    ratelimit.New[address.Address](timeSource, limits.RecipientsPerHour, time.Hour),
-		newRecipients: ratelimit.New[budget.Owner](timeSource, limits.NewRecipientsPerHour, time.Hour),
-		signUps:       ratelimit.New[budget.Owner](timeSource, limits.SignUpsPerHour, time.Hour),
-		failedLogins:  ratelimit.New[budget.Owner](timeSource, limits.FailedLoginsPerHour, time.Hour),
+		recipients:    ratelimit.New[address.Address](timeSource, 1, time.Hour),
+		newRecipients: ratelimit.New[budget.Owner](timeSource, 1, time.Hour),
+		signUps:       ratelimit.New[budget.Owner](timeSource, 1, time.Hour),
+		failedLogins:  ratelimit.New[budget.Owner](timeSource, 1, time.Hour),
 	}
-	gate.connections.initialize(limits.Connections, func() { gate.overloadedAt.Store(new(timeSource.Now())) })
+	gate.connections.initialize(func() { gate.overloadedAt.Store(new(timeSource.Now())) })
+	gate.SetLimits(limits)
 	return gate
+}
+
+// SetLimits keeps the open connections and what each client has used. An open connection also keeps
+// its exemption, or the lack of one. Calls must not overlap.
+func (g *Gate) SetLimits(limits Limits) {
+	for _, limit := range []*int{
+		&limits.Connections, &limits.RecipientsPerHour, &limits.ConnectionsPerClient, &limits.SignUpsPerHour,
+		&limits.FailedLoginsPerHour, &limits.NewRecipientsPerHour, &limits.AccountsPerConnection,
+	} {
+		*limit = min(cmp.Or(*limit, math.MaxInt32), math.MaxInt32)
+	}
+	g.recipients.SetAmount(limits.RecipientsPerHour)
+	g.newRecipients.SetAmount(limits.NewRecipientsPerHour)
+	g.signUps.SetAmount(limits.SignUpsPerHour)
+	g.failedLogins.SetAmount(limits.FailedLoginsPerHour)
+	g.connections.setLimit(limits.Connections)
+	g.limits.Store(&limits)
 }
 
 // LimitError is a refusal by a rate limit. It matches account.ErrLimited, and its
@@ -116,7 +130,7 @@ func (g *Gate) AdmitLogin(ctx context.Context) error {
 	if from := getOrigin(ctx); from.isLimited {
 		if delay := g.failedLogins.GetDelay(from.client, 1); delay > 0 {
 			g.refusedLogins.Add(1)
-			return newLimitError(delay, "your IP address has exceeded %d failed logins per hour", g.limits.FailedLoginsPerHour)
+			return newLimitError(delay, "your IP address has exceeded %d failed logins per hour", g.limits.Load().FailedLoginsPerHour)
 		}
 	}
 	return nil
@@ -133,8 +147,8 @@ func (g *Gate) RecordWrongPassword(ctx context.Context) {
 // recipients. A request that exceeds a rate by itself uses up a whole hour, so that
 // it is only delayed too.
 func (g *Gate) AdmitCopies(sender address.Address, recipientCount int) error {
-	if delay := g.recipients.Take(sender, min(recipientCount, g.limits.RecipientsPerHour)); delay > 0 {
-		return newLimitError(delay, "your account has exceeded %d recipients per hour", g.limits.RecipientsPerHour)
+	if delay := g.recipients.Take(sender, min(recipientCount, g.limits.Load().RecipientsPerHour)); delay > 0 {
+		return newLimitError(delay, "your account has exceeded %d recipients per hour", g.limits.Load().RecipientsPerHour)
 	}
 	return nil
 }
@@ -146,9 +160,9 @@ func (g *Gate) AdmitRecipients(ctx context.Context, sender address.Address, reci
 		return err
 	}
 	if from := getOrigin(ctx); from.isLimited && budget.GetOwner(ctx) == from.client {
-		if delay := g.newRecipients.Take(from.client, min(recipientCount, g.limits.NewRecipientsPerHour)); delay > 0 {
-			g.recipients.Take(sender, -min(recipientCount, g.limits.RecipientsPerHour))
-			return newLimitError(delay, "the new accounts of your IP address have exceeded %d recipients per hour", g.limits.NewRecipientsPerHour)
+		if delay := g.newRecipients.Take(from.client, min(recipientCount, g.limits.Load().NewRecipientsPerHour)); delay > 0 {
+			g.recipients.Take(sender, -min(recipientCount, g.limits.Load().RecipientsPerHour))
+			return newLimitError(delay, "the new accounts of your IP address have exceeded %d recipients per hour", g.limits.Load().NewRecipientsPerHour)
 		}
 		g.borrowSharedWork(from.client, recipientCount/recipientsPerWorkUnit)
 	}
@@ -180,5 +194,5 @@ type Stats struct {
 // GetStats returns the current counts.
 func (g *Gate) GetStats() Stats {
 	return Stats{uint64(g.connections.getCount()), g.refusedConnections.Load(), g.refusedLogins.Load(), g.refusedSignUps.Load(),
-		uint64(g.limits.Connections), evictionCount.Get(), g.isOverloaded()}
+		uint64(g.limits.Load().Connections), evictionCount.Get(), g.isOverloaded()}
 }

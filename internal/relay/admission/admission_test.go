@@ -52,6 +52,33 @@ func TestNewAccountsShareTheAllowanceOfTheirClient(t *testing.T) {
 	}
 }
 
+func TestConnectedEstablishedAccountsLowerTheCapacityUntilTheDayAfterNext(t *testing.T) {
+	timeSource := clock.New(clock.Settings{})
+	gate := New(nil, timeSource, nil, Limits{Connections: 100, AccountsPerConnection: 2})
+	gate.computeMachineCapacity(dailyCounts{})
+	var connections []*connection
+	for index := range 40 {
+		added := newConnection(gate, "192.0.2.1")
+		gate.connections.add(added, 100)
+		holder := account.Account{Address: address.Address(fmt.Sprint(index/2, "@relay.test")), LastLogin: time.Unix(0, 0).Add(establishedAge), ActiveSince: time.Unix(0, 0)}
+		gate.ChargeAccount(gate.ChargeConnection(t.Context(), added), holder)
+		connections = append(connections, added)
+	}
+	for _, closed := range connections {
+		gate.connections.remove(closed)
+	}
+	if freeCount := gate.computeMachineCapacity(dailyCounts{today: 3, yesterday: 4}); freeCount != 2*(90-20)-7 {
+		t.Errorf("after a peak of 20 accounts and 7 sign-ups, the capacity is %d, expected 133", freeCount)
+	}
+	for range 2 {
+		timeSource.Jump(24 * time.Hour)
+		gate.computeMachineCapacity(dailyCounts{})
+	}
+	if freeCount := gate.computeMachineCapacity(dailyCounts{}); freeCount != 2*90 {
+		t.Errorf("after two idle days, the capacity is %d, expected 180", freeCount)
+	}
+}
+
 type stubSocket struct {
 	net.Conn
 	remote net.Addr
@@ -70,7 +97,7 @@ func TestFullConnectionTableIsSharedFairly(t *testing.T) {
 	gate := New(nil, clock.System(), nil, Limits{Connections: 100})
 	connect := func(ip string) *connection {
 		added := newConnection(gate, ip)
-		gate.connections.add(added, gate.limits.ConnectionsPerClient)
+		gate.connections.add(added, gate.limits.Load().ConnectionsPerClient)
 		return added
 	}
 	for range 200 {
@@ -144,7 +171,7 @@ func TestIdleHTTPConnectionsAreBoundedAndReplacedFirst(t *testing.T) {
 	gate := New(nil, clock.System(), nil, Limits{Connections: maxIdleConnections + 2})
 	connect := func(isIdle bool) *connection {
 		added := newConnection(gate, "192.0.2.1")
-		if _, reason := gate.connections.add(added, gate.limits.ConnectionsPerClient); reason != "" {
+		if _, reason := gate.connections.add(added, gate.limits.Load().ConnectionsPerClient); reason != "" {
 			t.Fatal(reason)
 		}
 		gate.connections.setIdle(added, isIdle)

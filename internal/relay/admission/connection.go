@@ -30,9 +30,11 @@ type connection struct {
 	net.Conn
 	gate   *Gate
 	origin origin
-	// group and the elements are guarded by the mutex of the table.
+	// group, the elements and the two flags are guarded by the mutex of the table.
 	group                *connectionGroup
 	element, idleElement *list.Element
+	// isBusy means that connectionTable.busyCount includes the connection.
+	isLoggedIn, isBusy bool
 
 	// meteredBytes is the input since MeterInput, or -1 after StopMetering.
 	meteredBytes  atomic.Int64

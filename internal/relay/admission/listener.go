@@ -45,7 +45,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		accepted := &connection{Conn: socket, gate: l.gate, origin: l.gate.identifyClient(socket.RemoteAddr().String())}
 		accepted.origin.connection = accepted
-		evicted, reason := l.gate.connections.add(accepted, l.gate.limits.ConnectionsPerClient)
+		evicted, reason := l.gate.connections.add(accepted, l.gate.limits.Load().ConnectionsPerClient)
 		if evicted != nil {
 			evictionCount.Add(1)
 			evicted.Conn.Close()

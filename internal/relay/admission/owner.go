@@ -39,7 +39,7 @@ func getOrigin(ctx context.Context) *origin {
 func (g *Gate) identifyClient(remoteAddress string) origin {
 	parsed, err := netip.ParseAddrPort(remoteAddress)
 	ip := parsed.Addr().Unmap().WithZone("")
-	if err != nil || slices.ContainsFunc(g.limits.ExemptNetworks, func(exempt netip.Prefix) bool { return exempt.Contains(ip) }) {
+	if err != nil || slices.ContainsFunc(g.limits.Load().ExemptNetworks, func(exempt netip.Prefix) bool { return exempt.Contains(ip) }) {
 		return origin{client: budget.Owner{Class: budget.Stranger, Name: remoteAddress}}
 	}
 	return origin{client: budget.IdentifyClient(remoteAddress), isLimited: true}
@@ -62,6 +62,9 @@ func (g *Gate) ChargeConnection(ctx context.Context, stream net.Conn) context.Co
 // keeps sharing the allowance of its client, because sign-up is free.
 func (g *Gate) ChargeAccount(ctx context.Context, holder account.Account) context.Context {
 	from, owner := getOrigin(ctx), budget.IdentifyAccount(holder.Address)
+	if from.connection != nil {
+		g.connections.recordLogin(from.connection)
+	}
 	if holder.LastLogin.Sub(holder.ActiveSince) < establishedAge {
 		if from.isLimited {
 			return ctx

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	tableSignUpMode  = store.Table(0xd0) + iota // -> index in signUpModes
-	tableInvitations                            // digest of the token -> Invitation
+	tableSignUpMode   = store.Table(0xd0) + iota // -> index in signUpModes
+	tableInvitations                             // digest of the token -> Invitation
+	tableSignUpCounts                            // -> dailyCounts
 )
 
 const invitationVersion = 1
@@ -41,9 +42,11 @@ var errInvalidInvitation = fmt.Errorf("%w without a valid invitation", account.E
 type Capacity struct {
 	Shutdown shutdown.State
 	SignUp   SignUpMode
-	// FreeAccounts is the number of further accounts that the relay can serve. It is 0 unless anyone can create one.
+	// FreeAccounts is the number of further sign-ups that the relay accepts. It is 0 unless anyone can create one.
 	FreeAccounts uint64
-	isFull       bool
+	// IsMachineFull means that sign-ups are deferred for lack of connections or disk space.
+	IsMachineFull bool
+	isFull        bool
 }
 
 // GetCapacity returns the current capacity.
@@ -57,14 +60,42 @@ func (g *Gate) GetCapacity(ctx context.Context) (capacity Capacity, err error) {
 		if capacity.Shutdown, err = shutdown.Load(reader); err != nil || capacity.Shutdown.Notice != nil {
 			return err
 		}
-		activeCount, err := account.Count(reader, account.Active)
-		freeCount := max(int64(g.limits.Accounts)-int64(activeCount), 0)
-		if capacity.isFull = freeCount == 0; capacity.SignUp == SignUpOpen {
-			capacity.FreeAccounts = min(uint64(freeCount), g.estimateFreeAccounts(activeCount))
+		activeCount, countErr := account.Count(reader, account.Active)
+		signUps, err := g.loadSignUpCounts(reader)
+		allowedCount, servableCount := uint64(max(int64(g.limits.Load().Accounts)-int64(activeCount), 0)), g.computeMachineCapacity(signUps)
+		if capacity.isFull, capacity.IsMachineFull = allowedCount == 0, servableCount == 0; capacity.SignUp == SignUpOpen {
+			capacity.FreeAccounts = min(allowedCount, servableCount)
 		}
-		return err
+		return errors.Join(countErr, err)
 	})
 	return capacity, err
+}
+
+// CountSignUp follows the creation of an account that AdmitSignUp has admitted, in its transaction.
+// It fails if concurrent sign-ups have used up the capacity since.
+func (g *Gate) CountSignUp(tx *store.Tx) error {
+	activeCount, countErr := account.Count(tx, account.Active)
+	signUps, err := g.loadSignUpCounts(tx)
+	if err = errors.Join(countErr, err); err != nil {
+		return err
+	}
+	if err := g.explainLackOfRoom(int64(activeCount) > int64(g.limits.Load().Accounts), g.computeMachineCapacity(signUps) == 0); err != nil {
+		g.refusedSignUps.Add(1)
+		return err
+	}
+	signUps.today++
+	putSignUpCounts(tx, signUps)
+	return nil
+}
+
+func (g *Gate) explainLackOfRoom(isFull, isMachineFull bool) error {
+	switch {
+	case isFull:
+		return fmt.Errorf("%w, because it has reached its limit of %d", account.ErrSignUpsClosed, g.limits.Load().Accounts)
+	case isMachineFull:
+		return &LimitError{"this relay has no capacity for a new account now", signUpRetryDelay}
+	}
+	return nil
 }
 
 // SetSignUpMode takes effect at once, and is durable.
@@ -87,10 +118,8 @@ func (g *Gate) checkCapacity(ctx context.Context) (needsInvitation bool, err err
 		return false, fmt.Errorf("%w, because it shuts down on %s", account.ErrSignUpsClosed, capacity.Shutdown.Notice.Date.Format(time.DateOnly))
 	case capacity.SignUp == SignUpClosed:
 		return false, account.ErrSignUpsClosed
-	case capacity.isFull:
-		return false, fmt.Errorf("%w, because it has reached its limit of %d", account.ErrSignUpsClosed, g.limits.Accounts)
 	default:
-		return capacity.SignUp == SignUpByInvitation, nil
+		return capacity.SignUp == SignUpByInvitation, g.explainLackOfRoom(capacity.isFull, capacity.IsMachineFull)
 	}
 }
 
@@ -101,7 +130,7 @@ func (g *Gate) AdmitSignUp(ctx context.Context) error {
 	needsInvitation, err := g.checkCapacity(ctx)
 	if from := getOrigin(ctx); err == nil && from.isLimited {
 		if delay := g.signUps.Take(from.client, 1); delay > 0 {
-			err = newLimitError(delay, "your IP address has exceeded %d new accounts per hour", g.limits.SignUpsPerHour)
+			err = newLimitError(delay, "your IP address has exceeded %d new accounts per hour", g.limits.Load().SignUpsPerHour)
 		}
 	}
 	if err == nil && needsInvitation {

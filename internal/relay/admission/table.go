@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/RaduBerinde/btreemap"
 
@@ -21,9 +22,8 @@ const (
 // a new connection replaces an idle HTTP connection, or else the oldest one of the
 // owner that has most, unless its own client has nearly as many.
 type connectionTable struct {
-	limit int
-
 	mutex  sync.Mutex
+	limit  int
 	groups map[budget.Owner]*connectionGroup
 	// ranked has the groups of each class, in the order of eviction.
 	ranked [budget.Established + 1]*btreemap.BTreeMap[groupRank, *connectionGroup]
@@ -33,6 +33,10 @@ type connectionTable struct {
 	sequence     uint64
 	// idle has the connections whose closing costs a client only a handshake, oldest first.
 	idle list.List
+	// busyCount counts the connections that have logged in and are not idle. Others are cheap to flood with.
+	busyCount int
+	// accountPeaks has the greatest numbers of established accounts that were connected at once.
+	accountPeaks dailyCounts
 	// onOverload is called when the limit closes or refuses a connection that is in use.
 	onOverload func()
 }
@@ -55,12 +59,37 @@ func compareRanks(first, second groupRank) int {
 	return cmp.Or(cmp.Compare(second.count, first.count), cmp.Compare(first.sequence, second.sequence))
 }
 
-func (t *connectionTable) initialize(limit int, onOverload func()) {
+func (t *connectionTable) initialize(onOverload func()) {
 	t.onOverload = onOverload
-	t.limit, t.groups, t.clientCounts = limit, map[budget.Owner]*connectionGroup{}, map[budget.Owner]int{}
+	t.groups, t.clientCounts = map[budget.Owner]*connectionGroup{}, map[budget.Owner]int{}
 	for class := range t.ranked {
 		t.ranked[class] = btreemap.New[groupRank, *connectionGroup](groupTreeDegree, compareRanks)
 	}
+}
+
+func (t *connectionTable) setLimit(limit int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.limit = limit
+}
+
+// measureUse returns busyCount, and the peak of connected established accounts
+// since yesterday. Counting accounts keeps a few of them from using up the relay's capacity.
+func (t *connectionTable) measureUse(now time.Time) (busyCount, peakAccountCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	// The figure of the last day with a call may include later days.
+	if advanced := t.accountPeaks.advanceTo(now); advanced.day > t.accountPeaks.day {
+		t.accountPeaks = dailyCounts{day: advanced.day, yesterday: t.accountPeaks.today}
+	} else {
+		t.accountPeaks = advanced
+	}
+	t.recordAccountPeak()
+	return t.busyCount, int(max(t.accountPeaks.today, t.accountPeaks.yesterday))
+}
+
+func (t *connectionTable) recordAccountPeak() {
+	t.accountPeaks.today = max(t.accountPeaks.today, uint64(t.ranked[budget.Established].Len()))
 }
 
 func (t *connectionTable) getCount() int {
@@ -113,6 +142,7 @@ func (t *connectionTable) selectEvicted(client budget.Owner) *connection {
 func (t *connectionTable) setIdle(changed *connection, isIdle bool) (evicted *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	defer t.updateBusyCount(changed)
 	if t.unlinkIdle(changed); !isIdle || changed.group == nil {
 		return nil
 	}
@@ -127,6 +157,22 @@ func (t *connectionTable) unlinkIdle(changed *connection) {
 	if changed.idleElement != nil {
 		t.idle.Remove(changed.idleElement)
 		changed.idleElement = nil
+	}
+}
+
+func (t *connectionTable) recordLogin(changed *connection) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	changed.isLoggedIn = true
+	t.updateBusyCount(changed)
+}
+
+func (t *connectionTable) updateBusyCount(changed *connection) {
+	if changed.isBusy {
+		t.busyCount--
+	}
+	if changed.isBusy = changed.isLoggedIn && changed.idleElement == nil && changed.group != nil; changed.isBusy {
+		t.busyCount++
 	}
 }
 
@@ -152,6 +198,7 @@ func (t *connectionTable) remove(removed *connection) {
 func (t *connectionTable) removeLocked(removed *connection) {
 	t.unlink(removed)
 	t.unlinkIdle(removed)
+	t.updateBusyCount(removed)
 	client := removed.origin.client
 	if t.clientCounts[client]--; t.clientCounts[client] == 0 {
 		delete(t.clientCounts, client)
@@ -169,6 +216,7 @@ func (t *connectionTable) link(added *connection, owner budget.Owner) {
 	added.group, added.element = group, group.connections.PushBack(added)
 	t.ranked[owner.Class].ReplaceOrInsert(group.getRank(), group)
 	t.counts[owner.Class]++
+	t.recordAccountPeak()
 }
 
 func (t *connectionTable) unlink(removed *connection) {

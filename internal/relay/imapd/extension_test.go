@@ -23,7 +23,7 @@ func TestMetadataQuotaAndID(t *testing.T) {
 	c.expectUntagged(`GETMETADATA "" (/shared/comment /shared/admin /SHARED/vendor/limit)`, `METADATA "" (/shared/comment "a \"relay\"" /shared/vendor/limit "1000")`)
 	c.expectUntagged(`GETMETADATA (DEPTH 1) "" /shared`, `METADATA "" (/shared/comment "a \"relay\"")`)
 	c.expectReply(`GETMETADATA (MAXSIZE 4 DEPTH infinity) "" /shared`, `(/shared/vendor/limit "1000")`, "OK [METADATA LONGENTRIES 9]")
-	c.expectUntagged(`GETQUOTAROOT "INBOX"`, `QUOTAROOT INBOX ""`, `QUOTA "" (STORAGE 1 1024)`)
+	c.expectUntagged(`GETQUOTAROOT "INBOX"`, `QUOTAROOT INBOX ""`, `QUOTA "" (STORAGE 1 1048576)`)
 	token := strings.Repeat("t", 4096)
 	c.expectUntagged(fmt.Sprintf("SETMETADATA \"INBOX\" (/private/devicetoken {%d+}\r\n%s)", len(token), token))
 	if stored := <-s.tokens; stored != token {

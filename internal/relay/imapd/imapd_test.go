@@ -56,7 +56,7 @@ func startServer(t *testing.T, messageCount int) *testServer {
 	}
 	result := &testServer{f, t, listener.Addr().String(), make(chan string, 100), make(chan struct{})}
 	server := imapd.New(imapd.Dependencies{
-		Store: f.Store, Accounts: f.Accounts, Mailboxes: f.Mailboxes, MaxMessageBytes: 1 << 20, QuotaBytes: 1 << 20,
+		Store: f.Store, Accounts: f.Accounts, Mailboxes: f.Mailboxes, MaxMessageBytes: 1 << 20,
 		Gate: admission.New(f.Store, f.Clock, memory, admission.Limits{}), Memory: memory,
 		Logger: slog.New(slog.NewTextHandler(failingWriter{t}, nil)),
 		ServerMetadata: map[string]func(context.Context) string{

@@ -3,7 +3,6 @@ package imapd
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"path"
 	"slices"
 	"strings"
@@ -158,7 +157,7 @@ func (s *session) writeQuota() error {
 		return err
 	})
 	if err == nil {
-		limit := cmp.Or(s.QuotaBytes, math.MaxInt64)
+		limit := s.Mailboxes.GetLimits().ChatQuotaBytes
 		s.conn.Print("* QUOTA \"\" (STORAGE ", formatNumber((status.ChatBytes+1023)>>10), " ", formatNumber(max(limit>>10, 1)), ")\r\n")
 	}
 	return err

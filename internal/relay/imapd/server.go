@@ -47,8 +47,6 @@ type Dependencies struct {
 	Logger *slog.Logger
 	// MaxMessageBytes bounds APPEND. Zero means 50 MiB.
 	MaxMessageBytes int64
-	// QuotaBytes is the limit on chat that GETQUOTA reports.
-	QuotaBytes int64
 	// ServerMetadata has the function that returns the value of each server
 	// annotation (RFC 5464), by its name in lower case. "" stands for NIL.
 	ServerMetadata map[string]func(context.Context) string

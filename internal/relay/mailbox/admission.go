@@ -63,14 +63,14 @@ func (s *Service) checkAccount(reader store.Reader, recipient address.Address, i
 // may hold a fixed share of what is still free, so junk from one relay always
 // leaves room for the others. exemptBytes of the stored chat do not count.
 func (s *Service) checkQuota(reader store.Reader, current handle, entry *Message, sourceDomain string, exemptBytes int64) (envelope.Result, error) {
-	used, quota := current.chatBytes-exemptBytes, s.limits.ChatQuotaBytes
+	used, quota := current.chatBytes-exemptBytes, s.limits.Load().ChatQuotaBytes
 	if entry.chargedSource = ""; entry.Class == envelope.Update {
-		used, quota = current.getUpdateUsage(), s.limits.UpdateQuotaBytes
+		used, quota = current.getUpdateUsage(), s.limits.Load().UpdateQuotaBytes
 	}
 	switch {
 	case entry.Size > quota || entry.Class == envelope.Update && entry.Size > quota/2:
 		return envelope.NewResult(552, "5.2.3 message is larger than the mailbox quota"), nil
-	case used+entry.Size > quota || current.getIndexBytes() >= s.limits.UpdateQuotaBytes || current.nextUID == math.MaxUint32:
+	case used+entry.Size > quota || current.getIndexBytes() >= s.limits.Load().UpdateQuotaBytes || current.nextUID == math.MaxUint32:
 		return envelope.NewResult(codeMailboxFull, "4.2.2 mailbox is full"), nil
 	case entry.Class == envelope.Chat || used+entry.Size <= quota/2:
 		return newDeliveredResult(), nil
@@ -124,9 +124,9 @@ func (s *Service) evictCopies(tx *store.Tx, owner address.Address, entry *Messag
 	lastUID = min(max(lastUID, current.getFetchedUID()), firstKeptUID-1)
 	isCandidate := func(message *Message) bool {
 		if entry.Class == envelope.Update {
-			return message.UID <= lastUID && current.getUpdateUsage()+entry.Size > s.limits.UpdateQuotaBytes/2
+			return message.UID <= lastUID && current.getUpdateUsage()+entry.Size > s.limits.Load().UpdateQuotaBytes/2
 		}
-		return message.UID <= lastUID && current.chatBytes+entry.Size > s.limits.ChatQuotaBytes
+		return message.UID <= lastUID && current.chatBytes+entry.Size > s.limits.Load().ChatQuotaBytes
 	}
 	var isBlocked bool
 	for hasMore := true; hasMore && err == nil; {

@@ -268,7 +268,7 @@ func (s *Service) AddFetchedIDs(tx *store.Tx, owner address.Address, weeks []api
 	if err != nil || len(newIDs) == 0 {
 		return err
 	}
-	idCount, maxIDCount := int64(current.fetchedIDCount)+int64(len(newIDs)), min(s.limits.UpdateQuotaBytes/4/api.DeliveryIDSize, api.MaxFetchedIndexIDs)
+	idCount, maxIDCount := int64(current.fetchedIDCount)+int64(len(newIDs)), min(s.limits.Load().UpdateQuotaBytes/4/api.DeliveryIDSize, api.MaxFetchedIndexIDs)
 	if idCount > maxIDCount {
 		return fmt.Errorf("%w: it would have %d IDs, and the limit is %d", ErrIndexFull, idCount, maxIDCount)
 	}

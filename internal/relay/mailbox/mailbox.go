@@ -144,7 +144,7 @@ type Service struct {
 	clock       *clock.Clock
 	expiryClock *clock.Clock
 	logger      *slog.Logger
-	limits      Limits
+	limits      atomic.Pointer[Limits]
 	// addressSuffix follows the local part of each owner.
 	addressSuffix string
 	// The journal is indexed at indexingBytes, and takes no more at maxJournalBytes.
@@ -187,7 +187,6 @@ func New(dependencies Dependencies) *Service {
 		clock:            dependencies.Clock,
 		expiryClock:      cmp.Or(dependencies.ExpiryClock, dependencies.Clock),
 		logger:           cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler)),
-		limits:           dependencies.Limits.applyDefaults(),
 		addressSuffix:    "@" + dependencies.Accounts.Domain(),
 		indexingBytes:    memoryBytes * 2 / 5,
 		maxJournalBytes:  memoryBytes * 3 / 5,
@@ -199,6 +198,7 @@ func New(dependencies Dependencies) *Service {
 		quarantineGrown:  make(chan struct{}, 1),
 		fetches:          make(chan fetchRecord, maxPendingFetches),
 	}
+	s.limits.Store(new(dependencies.Limits.applyDefaults()))
 	s.headers = keytable.NewCache[header](s.headerCacheBytes)
 	s.accounts.OnCreate(s.initializeMailbox)
 	s.accounts.OnStateChange(func(tx *store.Tx, owner address.Address) {
@@ -216,7 +216,14 @@ func New(dependencies Dependencies) *Service {
 }
 
 // GetLimits returns the limits, with their defaults.
-func (s *Service) GetLimits() Limits { return s.limits }
+func (s *Service) GetLimits() Limits { return *s.limits.Load() }
+
+// SetQuotas replaces two of the limits. A mailbox above its new quota keeps its mail. Calls must not overlap.
+func (s *Service) SetQuotas(chatBytes, updateBytes int64) {
+	limits := s.GetLimits()
+	limits.ChatQuotaBytes, limits.UpdateQuotaBytes = chatBytes, updateBytes
+	s.limits.Store(&limits)
+}
 
 // SetForwarder registers forwarder. Call it before the first delivery.
 func (s *Service) SetForwarder(forwarder Forwarder) { s.forwarder = forwarder }

@@ -52,7 +52,7 @@ func (d *delivery) confirmRepeat(current handle, id api.DeliveryID) (isConfirmed
 	if copyUID != 0 {
 		return true, d.addDeliveryID(current, copyUID, id)
 	}
-	err = scanFetchedRows(d.tx, current, computeWeek(d.now.Add(-d.limits.DeduplicationWindow)), func(_ []byte, _ weekNumber, row fetchedRow) (bool, error) {
+	err = scanFetchedRows(d.tx, current, computeWeek(d.now.Add(-d.limits.Load().DeduplicationWindow)), func(_ []byte, _ weekNumber, row fetchedRow) (bool, error) {
 		isConfirmed, comparisons.confirmationCost = row.contains(id), comparisons.confirmationCost+minComparisonCost/8
 		return !isConfirmed && comparisons.confirmationCost < maxConfirmationCost, nil
 	})

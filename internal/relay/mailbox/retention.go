@@ -152,7 +152,7 @@ func (s *Service) sweepDeliveryRecords(ctx context.Context, now time.Time) (err 
 		err = s.store.ViewLocal(ctx, func(reader store.Reader) error {
 			return reader.Scan(lower, upper, func(key, value []byte) (bool, error) {
 				lower, count = store.Key(key).AppendByte(0), count+1
-				if now.Sub(store.NewDecoder(value, 1).ReadTime()) > s.limits.DeduplicationWindow {
+				if now.Sub(store.NewDecoder(value, 1).ReadTime()) > s.limits.Load().DeduplicationWindow {
 					expired = append(expired, slices.Clone(key))
 				}
 				return count < maxDeletions, nil
@@ -211,9 +211,9 @@ func (s *Service) planSweep(reader store.Reader, holder account.Account, now tim
 	}
 	// The mail of a retired account is older than its retirement, so after
 	// DeviceIdleLimit only a device that is still making progress holds it.
-	isAbandoned := holder.State == account.Retired && now.Sub(holder.RetiredAt) > s.limits.DeviceIdleLimit &&
+	isAbandoned := holder.State == account.Retired && now.Sub(holder.RetiredAt) > s.limits.Load().DeviceIdleLimit &&
 		(current.messageCount == 0 || len(current.devices) == len(plan.idleDevices))
-	plan.deletesAccount = isAbandoned || now.Sub(holder.LastLogin) > s.limits.AccountIdleLimit && !plan.isConnected && !current.isDraining
+	plan.deletesAccount = isAbandoned || now.Sub(holder.LastLogin) > s.limits.Load().AccountIdleLimit && !plan.isConnected && !current.isDraining
 	// With a linked device, every remaining message is one that some device lacks.
 	if len(current.devices) == len(plan.idleDevices) && !current.isDraining && current.messageCount > 0 {
 		plan.expiredUIDs, err = s.listExpiredUIDs(reader, current, holder, now, firstUID)
@@ -226,9 +226,9 @@ func (s *Service) planSweep(reader store.Reader, holder account.Account, now tim
 // report, so silence alone does not count.
 func (s *Service) listIdleDevices(reader store.Reader, current *state, now time.Time) (idle []Device, err error) {
 	for _, device := range current.devices {
-		if err == nil && now.Sub(device.LastSeen) > s.limits.DeviceIdleLimit {
+		if err == nil && now.Sub(device.LastSeen) > s.limits.Load().DeviceIdleLimit {
 			err = s.scanMessages(reader, current.handle, device.Cursor+1, func(oldestLacked *Message) (bool, error) {
-				if now.Sub(oldestLacked.storedAt) > s.limits.DeviceIdleLimit {
+				if now.Sub(oldestLacked.storedAt) > s.limits.Load().DeviceIdleLimit {
 					idle = append(idle, device)
 				}
 				return false, nil
@@ -242,16 +242,16 @@ func (s *Service) listIdleDevices(reader store.Reader, current *state, now time.
 func (s *Service) listExpiredUIDs(reader store.Reader, current *state, holder account.Account, now time.Time, firstUID uint32) (uids []uint32, err error) {
 	// Chat expires only after the account has been logging in for the whole
 	// retention period, so a user who returns after years still finds it.
-	expiresChat := holder.LastLogin.Sub(holder.ActiveSince) > s.limits.ChatRetention
+	expiresChat := holder.LastLogin.Sub(holder.ActiveSince) > s.limits.Load().ChatRetention
 	err = s.scanMessages(reader, current.handle, firstUID, func(message *Message) (bool, error) {
-		isExpiredChat := expiresChat && message.Class == envelope.Chat && holder.LastLogin.Sub(message.storedAt) > s.limits.ChatRetention
+		isExpiredChat := expiresChat && message.Class == envelope.Chat && holder.LastLogin.Sub(message.storedAt) > s.limits.Load().ChatRetention
 		age := now.Sub(message.storedAt)
-		if isExpiredChat || age > s.limits.MaxRetention {
+		if isExpiredChat || age > s.limits.Load().MaxRetention {
 			uids = append(uids, message.UID)
 			return len(uids) < maxDeletions, nil
 		}
 		// Later messages are younger, so only chat among them can have expired.
-		return expiresChat && current.chatBytes > 0 && age > s.limits.ChatRetention, nil
+		return expiresChat && current.chatBytes > 0 && age > s.limits.Load().ChatRetention, nil
 	})
 	return uids, err
 }
@@ -308,7 +308,7 @@ func (s *Service) applySweepPlan(tx *store.Tx, plan sweepPlan, now time.Time) (h
 		return false, err
 	}
 	for _, idle := range plan.idleDevices {
-		if index := current.findDevice(idle.ID); index >= 0 && now.Sub(current.devices[index].LastSeen) > s.limits.DeviceIdleLimit {
+		if index := current.findDevice(idle.ID); index >= 0 && now.Sub(current.devices[index].LastSeen) > s.limits.Load().DeviceIdleLimit {
 			current.devices = slices.Delete(current.devices, index, index+1)
 			current.recordUnlink(idle.ID)
 		}

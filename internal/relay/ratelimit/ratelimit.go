@@ -16,10 +16,10 @@ const generationSize = 1 << 15
 // Limiter is safe for concurrent use.
 type Limiter[Key comparable] struct {
 	clock  *clock.Clock
-	amount float64
 	period time.Duration
 
 	mutex             sync.Mutex
+	amount            float64
 	current, previous map[Key]bucket
 }
 
@@ -33,6 +33,13 @@ type bucket struct {
 // period in the long run.
 func New[Key comparable](timeSource *clock.Clock, amount int, period time.Duration) *Limiter[Key] {
 	return &Limiter[Key]{clock: timeSource, amount: float64(amount), period: period}
+}
+
+// SetAmount replaces the amount of New. Each key keeps what it has used.
+func (l *Limiter[Key]) SetAmount(amount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.amount = float64(amount)
 }
 
 // Allow takes cost tokens from the bucket of key, if it has them.

@@ -310,10 +310,10 @@ func (c *Config) resolvePath(name string) string {
 	return filepath.Join(c.Directory, name)
 }
 
-func (c *Config) getMailboxLimits() mailbox.Limits {
+func (c *Config) getMailboxLimits(limits LimitsConfig) mailbox.Limits {
 	return mailbox.Limits{
-		ChatQuotaBytes:   c.Limits.ChatQuotaBytes,
-		UpdateQuotaBytes: c.Limits.UpdateQuotaBytes,
+		ChatQuotaBytes:   limits.ChatQuotaBytes,
+		UpdateQuotaBytes: limits.UpdateQuotaBytes,
 		ChatRetention:    time.Duration(c.Retention.Chat),
 		MaxRetention:     time.Duration(c.Retention.Max),
 		DeviceIdleLimit:  time.Duration(c.Retention.IdleDevice),

@@ -42,21 +42,22 @@ type LimitsConfig struct {
 	UpdateQuotaBytes int64 `toml:"update_quota_bytes" comment:"The same for relay list updates, shared fairly among sending relays."`
 	MemoryBytes      int64 `toml:"memory_bytes" comment:"The memory that the relay fits itself into. 0 means that of the machine, or the limit of its container or service."`
 
-	Accounts             int            `toml:"accounts" comment:"Sign-ups close at this many active accounts. 0 closes them now."`
-	Connections          int            `toml:"connections" comment:"Open connections on all ports. The memory and the limit of file descriptors may allow fewer."`
-	RecipientsPerHour    int            `toml:"recipients_per_hour" comment:"Recipients of the mail and the updates of one account. More are deferred."`
-	ConnectionsPerClient int            `toml:"connections_per_client" comment:"A client is an IPv4 address or an IPv6 /64 network."`
-	SignUpsPerHour       int            `toml:"sign_ups_per_hour" comment:"New accounts from one client."`
-	FailedLoginsPerHour  int            `toml:"failed_logins_per_hour" comment:"Past this many wrong passwords, a client's logins are deferred."`
-	NewRecipientsPerHour int            `toml:"new_recipients_per_hour" comment:"Recipients of all accounts of one client in their first day. More are deferred."`
-	ExemptNetworks       []netip.Prefix `toml:"exempt_networks" comment:"The limits per client do not apply to these, such as a reverse proxy."`
+	Accounts              int            `toml:"accounts" comment:"Sign-ups close at this many active accounts. 0 closes them now."`
+	Connections           int            `toml:"connections" comment:"Open connections on all ports. The memory and the limit of file descriptors may allow fewer."`
+	AccountsPerConnection int            `toml:"accounts_per_connection" comment:"New accounts that the relay accepts for each unused connection. Raise it if fewer than half of your users are connected at a time."`
+	RecipientsPerHour     int            `toml:"recipients_per_hour" comment:"Recipients of the mail and the updates of one account. More are deferred."`
+	ConnectionsPerClient  int            `toml:"connections_per_client" comment:"A client is an IPv4 address or an IPv6 /64 network."`
+	SignUpsPerHour        int            `toml:"sign_ups_per_hour" comment:"New accounts from one client."`
+	FailedLoginsPerHour   int            `toml:"failed_logins_per_hour" comment:"Past this many wrong passwords, a client's logins are deferred."`
+	NewRecipientsPerHour  int            `toml:"new_recipients_per_hour" comment:"Recipients of all accounts of one client in their first day. More are deferred."`
+	ExemptNetworks        []netip.Prefix `toml:"exempt_networks" comment:"The limits per client do not apply to these, such as a reverse proxy."`
 }
 
 func newLimitsConfig() LimitsConfig {
 	defaults := mailbox.DefaultLimits()
 	return LimitsConfig{
 		MessageBytes: 50 << 20, ChatQuotaBytes: defaults.ChatQuotaBytes, UpdateQuotaBytes: defaults.UpdateQuotaBytes,
-		Accounts: 1_000_000, Connections: 500_000, RecipientsPerHour: 250_000,
+		Accounts: 1_000_000, Connections: 500_000, AccountsPerConnection: 2, RecipientsPerHour: 250_000,
 		ConnectionsPerClient: 4000, SignUpsPerHour: 1000, FailedLoginsPerHour: 1000, NewRecipientsPerHour: 250_000,
 		ExemptNetworks: listPrivateNetworks(),
 	}
@@ -68,6 +69,7 @@ func (l LimitsConfig) validate() error {
 	}
 	return errors.Join(
 		checkPositive("limits.connections", l.Connections),
+		checkPositive("limits.accounts_per_connection", l.AccountsPerConnection),
 		checkPositive("limits.recipients_per_hour", l.RecipientsPerHour),
 		checkPositive("limits.connections_per_client", l.ConnectionsPerClient),
 		checkPositive("limits.new_recipients_per_hour", l.NewRecipientsPerHour),
@@ -89,18 +91,29 @@ func (l LimitsConfig) GetMemoryBytes() int64 {
 
 // buildAdmissionServices builds what the other services charge their work to.
 func (s *Server) buildAdmissionServices(set *services) {
-	limits, memoryBytes := s.config.Limits.getAdmissionLimits(), s.config.Limits.GetMemoryBytes()
-	bufferBytes := min(memoryBytes/4, maxBufferBytes)
-	descriptorLimit := listener.GetDescriptorLimit()
+	limits := s.getAdmissionLimits()
+	s.options.Logger.Debug("limits", "memory_bytes", s.getLimits().GetMemoryBytes(), "buffer_bytes", s.computeBufferBytes(), "connections", limits.Connections)
+	set.memory = budget.New(s.computeBufferBytes())
+	set.gate = admission.New(s.store, s.options.Clock, set.memory, limits)
+}
+
+// computeBufferBytes follows from the memory at the start, as the sizes of the caches do.
+func (s *Server) computeBufferBytes() int64 {
+	return min(s.config.Limits.GetMemoryBytes()/4, maxBufferBytes)
+}
+
+func (s *Server) getAdmissionLimits() admission.Limits {
+	limits, descriptorLimit := s.getLimits(), listener.GetDescriptorLimit()
 	if s.node.Load() != nil {
 		// A follower's users take none of the leader's descriptors, and each node guards its own.
 		descriptorLimit = min(descriptorLimit, math.MaxInt32/NodeCount) * NodeCount
 	}
-	limits.Connections = min(limits.Connections, computeConnectionLimit(memoryBytes-bufferBytes, descriptorLimit))
-	limits.GetFreeDiskBytes = s.getFreeDiskBytes
-	s.options.Logger.Debug("limits", "memory_bytes", memoryBytes, "buffer_bytes", bufferBytes, "connections", limits.Connections)
-	set.memory = budget.New(bufferBytes)
-	set.gate = admission.New(s.store, s.options.Clock, set.memory, limits)
+	return admission.Limits{
+		Accounts: limits.Accounts, AccountsPerConnection: limits.AccountsPerConnection, GetFreeDiskBytes: s.readFreeDiskBytes,
+		Connections:       min(limits.Connections, computeConnectionLimit(limits.GetMemoryBytes()-s.computeBufferBytes(), descriptorLimit)),
+		RecipientsPerHour: limits.RecipientsPerHour, ConnectionsPerClient: limits.ConnectionsPerClient, SignUpsPerHour: limits.SignUpsPerHour,
+		FailedLoginsPerHour: limits.FailedLoginsPerHour, NewRecipientsPerHour: limits.NewRecipientsPerHour, ExemptNetworks: limits.ExemptNetworks,
+	}
 }
 
 // computeConnectionLimit returns how many public connections fit into the memory and
@@ -117,14 +130,6 @@ func listPrivateNetworks() (networks []netip.Prefix) {
 		networks = append(networks, netip.MustParsePrefix(text))
 	}
 	return networks
-}
-
-func (l LimitsConfig) getAdmissionLimits() admission.Limits {
-	return admission.Limits{
-		Accounts: l.Accounts, Connections: l.Connections, RecipientsPerHour: l.RecipientsPerHour, ConnectionsPerClient: l.ConnectionsPerClient,
-		SignUpsPerHour: l.SignUpsPerHour, FailedLoginsPerHour: l.FailedLoginsPerHour, NewRecipientsPerHour: l.NewRecipientsPerHour,
-		ExemptNetworks: l.ExemptNetworks,
-	}
 }
 
 // buildRefusal returns how service turns away a connection past the limits.

@@ -61,6 +61,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		return
 	}
 	send(gauge, "connection_limit", "The most connections that the relay keeps open.", status.ConnectionLimit)
+	send(gauge, "free_accounts", "The further sign-ups that the relay advertises and accepts.", status.FreeAccounts)
 	send(gauge, "overloaded", "1 if that limit has closed or refused a connection within the last day.", convertToNumber(status.IsOverloaded))
 	for state, count := range map[string]uint64{"remaining": status.RemainingUsers, "draining": status.Drains, "retired": status.RetiredAddresses} {
 		send(gauge, "users", "Addresses by state.", count, "state", state)

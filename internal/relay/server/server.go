@@ -77,6 +77,8 @@ type Server struct {
 	admin        *http.Server
 	monitor      *monitor // nil unless configured
 
+	// reloadedLimits, unless nil, replaces config.Limits; see getLimits.
+	reloadedLimits atomic.Pointer[LimitsConfig]
 	// node is nil for a one-node relay.
 	node atomic.Pointer[replica.Node]
 

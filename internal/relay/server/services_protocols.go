@@ -19,12 +19,6 @@ import (
 	"example.org/vostok/internal/relay/smtpd"
 )
 
-// ALPN identifiers with which Delta Chat reaches the mail protocols on the HTTPS port.
-const (
-	protocolIMAP = "imap"
-	protocolSMTP = "smtp"
-)
-
 func (s *Server) buildProtocolServers(set *services) map[network.Service]protocolServer {
 	timeSource, logger, limits := s.options.Clock, s.options.Logger, s.config.Limits
 	smtpOptions := smtpd.Options{
@@ -38,7 +32,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 	set.api = s.buildAPIHandler(set)
 	imapDependencies := imapd.Dependencies{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger,
-		MaxMessageBytes: limits.MessageBytes, QuotaBytes: limits.ChatQuotaBytes, ServerMetadata: s.buildServerMetadata(),
+		MaxMessageBytes: limits.MessageBytes, ServerMetadata: s.buildServerMetadata(),
 		ServeAPI: set.api.ServeTunneled, MoveLinks: set.moveLinks, Records: set.records,
 	}
 	if set.push = s.buildPushService(set); set.push != nil {
@@ -51,8 +45,8 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 			admission.StopMetering(stream)
 			set.peers.ServeLink(stream)
 		},
-		protocolIMAP: func(_ *http.Server, stream *tls.Conn, _ http.Handler) { imapServer.ServeConnection(stream) },
-		protocolSMTP: func(_ *http.Server, stream *tls.Conn, _ http.Handler) { submissionServer.ServeConnection(stream) },
+		network.ProtocolIMAP: func(_ *http.Server, stream *tls.Conn, _ http.Handler) { imapServer.ServeConnection(stream) },
+		network.ProtocolSMTP: func(_ *http.Server, stream *tls.Conn, _ http.Handler) { submissionServer.ServeConnection(stream) },
 	}
 	servers := map[network.Service]protocolServer{
 		network.SMTP: smtpd.NewInbound(smtpOptions), network.Submission: submissionServer, network.IMAP: imapServer, network.HTTPS: httpsServer,
@@ -76,7 +70,7 @@ func (s *Server) wrapListener(set *services, service network.Service, attached n
 }
 
 func addMailProtocols(config *tls.Config) *tls.Config {
-	config.NextProtos = append(slices.Clip(config.NextProtos), "http/1.1", protocolIMAP, protocolSMTP)
+	config.NextProtos = append(slices.Clip(config.NextProtos), "http/1.1", network.ProtocolIMAP, network.ProtocolSMTP)
 	return config
 }
 

@@ -17,7 +17,7 @@ func (s *Server) buildWebsite(set *services) http.Handler {
 		Domain: s.config.Domain, Gate: set.gate, Store: s.store, Clock: s.options.Clock, Logger: s.options.Logger,
 		GetSubscriptionLink: set.shutdown.GetInvitation, GetMoveOffer: set.moveLinks.GetOffer,
 		IMAPPort: s.getPublicPort(network.IMAP), SubmissionPort: s.getPublicPort(network.Submission),
-		MessageBytes: s.config.Limits.MessageBytes, MailboxBytes: s.config.Limits.ChatQuotaBytes,
+		MessageBytes: s.config.Limits.MessageBytes, GetMailboxBytes: func() int64 { return s.getLimits().ChatQuotaBytes },
 		Drain: time.Duration(retention.Drain), IdleAccount: time.Duration(retention.IdleAccount), IdleDevice: time.Duration(retention.IdleDevice),
 		ChatRetention: time.Duration(retention.Chat), MaxRetention: time.Duration(retention.Max),
 	})

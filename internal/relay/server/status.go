@@ -70,6 +70,10 @@ type Status struct {
 	EvictedConnections uint64 `json:"evicted_connections"`
 	// IsOverloaded is true if ConnectionLimit has turned a client away within the last day.
 	IsOverloaded bool `json:"is_overloaded,omitempty"`
+	// FreeAccounts is the number of further sign-ups that the relay advertises and accepts.
+	FreeAccounts uint64 `json:"free_accounts"`
+	// DefersSignUps is true while the connections or the disk allow no new account.
+	DefersSignUps bool `json:"defers_sign_ups,omitempty"`
 	// The refusals by a limit, since the relay started.
 	RefusedConnections uint64 `json:"refused_connections"`
 	RefusedLogins      uint64 `json:"refused_logins"`
@@ -144,7 +148,8 @@ func (s *Server) readNodeStatus(status *Status) {
 		status.CertificateProblem = err.Error()
 	}
 	// Both figures are zero if they cannot be read, which raises their alerts.
-	status.FreeDiskBytes, status.LastBackupAt = s.getFreeDiskBytes(), time.Time{}
+	status.FreeDiskBytes, _ = s.readFreeDiskBytes() // It is 0 if the figure cannot be read.
+	status.LastBackupAt = time.Time{}
 	if marker, err := os.Stat(s.config.resolvePath(lastBackupFileName)); err == nil {
 		status.LastBackupAt = marker.ModTime()
 	}
@@ -153,10 +158,9 @@ func (s *Server) readNodeStatus(status *Status) {
 	}
 }
 
-// getFreeDiskBytes returns 0 if the figure cannot be read.
-func (s *Server) getFreeDiskBytes() uint64 {
-	usage, _ := cmp.Or(s.options.FS, vfs.Default).GetDiskUsage(s.config.Directory)
-	return usage.AvailBytes
+func (s *Server) readFreeDiskBytes() (uint64, error) {
+	usage, err := cmp.Or(s.options.FS, vfs.Default).GetDiskUsage(s.config.Directory)
+	return usage.AvailBytes, err
 }
 
 var getVersion = sync.OnceValue(func() string {
@@ -202,8 +206,11 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 	status.ConnectionLimit, status.EvictedConnections, status.IsOverloaded = clients.ConnectionLimit, clients.EvictedConnections, clients.IsOverloaded
 	status.RefusedLogins, status.RefusedSignUps = clients.RefusedLogins, clients.RefusedSignUps
 
+	capacity, capacityErr := set.gate.GetCapacity(ctx)
+	status.FreeAccounts, status.DefersSignUps = capacity.FreeAccounts, capacity.IsMachineFull
+
 	storage := s.store.Stats()
 	status.DiskBytes, status.CompactionDebtBytes = storage.DiskBytes, storage.CompactionDebtBytes
 	status.CompactionsInProgress = storage.CompactionsInProgress + storage.FlushesInProgress
-	return errors.Join(usersErr, drainErr)
+	return errors.Join(usersErr, drainErr, capacityErr)
 }

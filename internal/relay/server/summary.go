@@ -73,6 +73,7 @@ func (s Status) summarizeRelay(add func(label, explanation, format string, argum
 	add("Queued deliveries", "Recipients whose relay has not taken their mail yet.", "%d", s.QueuedDeliveries)
 	add("Connections", "The limit follows from the memory, the file descriptors and limits.connections.",
 		"%d of at most %d; %d were closed to make room", s.Connections, s.ConnectionLimit, s.EvictedConnections)
+	add("Free accounts", "The further sign-ups that the relay advertises and accepts.", "%d", s.FreeAccounts)
 	add("Refused by limits", "Since this node began to serve.",
 		"%d connections, %d logins, %d sign-ups", s.RefusedConnections, s.RefusedLogins, s.RefusedSignUps)
 	add("Store", "", "%s", bytesize.Format(int64(s.DiskBytes)))

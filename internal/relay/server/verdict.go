@@ -87,6 +87,10 @@ func (s *Server) GetFullStatus(ctx context.Context) (Status, error) {
 	if status.Cluster != nil && !status.Cluster.IsRedundant() {
 		status.Problems = append(status.Problems, "the relay is not redundant: the loss of a further node would stop it")
 	}
+	if status.DefersSignUps {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"the relay defers sign-ups, because its %d connections or its disk allow no further account; give it more memory, file descriptors, disk space or limits.connections", status.ConnectionLimit))
+	}
 	if status.IsOverloaded {
 		status.Problems = append(status.Problems, fmt.Sprintf(
 			"the relay has reached its limit of %d connections within the last day, and turned users away; give it more memory, file descriptors or limits.connections", status.ConnectionLimit))

@@ -49,7 +49,8 @@ type Options struct {
 
 	IMAPPort, SubmissionPort int
 	// The limits that the landing page states.
-	MessageBytes, MailboxBytes                                  int64
+	MessageBytes                                                int64
+	GetMailboxBytes                                             func() int64
 	Drain, IdleAccount, ChatRetention, MaxRetention, IdleDevice time.Duration
 }
 

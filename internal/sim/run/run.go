@@ -341,7 +341,8 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 		Configure: func(config *server.Config) {
 			r.limitCapacity(config)
 			limits, relays := &config.Limits, r.settings.Scenario.Relays
-			limits.ExemptNetworks = []netip.Prefix{}
+			// Most simulated users connect only for their own actions.
+			limits.ExemptNetworks, limits.AccountsPerConnection = []netip.Prefix{}, 1000
 			limits.ChatQuotaBytes, limits.UpdateQuotaBytes = cmp.Or(relays.ChatQuotaBytes, limits.ChatQuotaBytes), cmp.Or(relays.UpdateQuotaBytes, limits.UpdateQuotaBytes)
 		},
 	}
