@@ -102,7 +102,7 @@ func newJoinCommand(app *application) *cobra.Command {
 			return app.printResult(result, func(w io.Writer) {
 				switch {
 				case !result.IsJoined:
-					fmt.Fprintf(w, "%s has not answered yet. 'vostok sync' or 'vostok run' will complete the invitation.\n", name)
+					fmt.Fprintf(w, "%s has not answered yet. 'vostok sync' and 'vostok run' keep asking for about a month. If they have withdrawn the link, or it names only a closed relay, you need a new one.\n", name)
 				case invitation.Group != "":
 					fmt.Fprintf(w, "Joined %s.\n", terminal.EscapeLine(invitation.GroupName))
 				default:

@@ -17,6 +17,7 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
@@ -124,6 +125,14 @@ func TestSignUpFollowsTheRulesOfAStockRelay(t *testing.T) {
 				t.Errorf("the profile has the login %+v, expected one that %s accepts", login, test.domain)
 			}
 		})
+	}
+}
+
+func TestLoginLinkOfAVostokRelayKeepsItsAddress(t *testing.T) {
+	_, alice, _ := startChat(t, 2)
+	result, err := alice.Move(t.Context(), "dclogin:chosen@relay2.test?p=Q7ZK2WMX4JTB6RVC3HNY5DPLGF&v=1", move.Options{})
+	if err != nil || result.Address != "chosen@relay2.test" {
+		t.Errorf("Move = %+v, %v; expected the address of the link", result, err)
 	}
 }
 

@@ -19,7 +19,12 @@ func (c *Service) CreateAddress(ctx context.Context, proposed api.Credentials, l
 	if linked, err := link.ParseLogin(); err != nil {
 		return info, false, err
 	} else if linked != nil {
-		return c.EnsureAccount(ctx, *linked, "", devices...)
+		if info, err = c.API.CreateAccount(ctx, *linked, devices...); !errors.Is(err, api.ErrUnsupported) {
+			info.Login = linked
+			return info, false, err
+		}
+		info, err = c.logInAtStockRelay(ctx, *linked)
+		return info, true, err
 	}
 	info, isStock, err = c.EnsureAccount(ctx, proposed, link.GetInvitation(), devices...)
 	if !isStock || !errors.Is(err, fetch.ErrLoginRefused) {

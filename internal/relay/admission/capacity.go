@@ -65,7 +65,7 @@ func (g *Gate) computeMachineCapacity(signUps dailyCounts) uint64 {
 	servableCount := uint64(max(usableCount-peakAccountCount, 0)) * uint64(limits.AccountsPerConnection)
 	if limits.GetFreeDiskBytes != nil {
 		if freeBytes, err := limits.GetFreeDiskBytes(); err == nil {
-			servableCount = min(servableCount, freeBytes/diskBytesPerAccount)
+			servableCount = min(servableCount, (freeBytes-min(freeBytes, store.ReservedBytes))/diskBytesPerAccount)
 		}
 	}
 	return servableCount - min(signUps.today+signUps.yesterday, servableCount)

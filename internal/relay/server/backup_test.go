@@ -117,7 +117,6 @@ func (fs fillableFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 func TestFullDiskDefersMailUntilThereIsRoom(t *testing.T) {
 	var isFull atomic.Bool
-	isFull.Store(true)
 	relays := relaytest.Start(t, 2, relaytest.Options{
 		Logger: slog.New(slog.DiscardHandler),
 		ConfigureOptions: func(index int, options *server.Options) {
@@ -127,6 +126,9 @@ func TestFullDiskDefersMailUntilThereIsRoom(t *testing.T) {
 		},
 	})
 	alice, bob := relays.CreateAccount(0), relays.CreateAccount(1)
+	isFull.Store(true)
+	relays.Restart(1) // It forgets its last figure for the free space.
+	requireErrorText(t, signUp(t.Context(), relays, "newcomer@relay2.test"), "no capacity for a new account")
 	requireErrorText(t, relays.SubmitMail(bob, relaytest.NewMail(t, bob.Address), bob.Address), "451")
 	requireNoError(t, relays.SubmitMail(alice, relaytest.NewMail(t, alice.Address), bob.Address))
 	relays.WaitUntil("the delivery has failed", func() bool {

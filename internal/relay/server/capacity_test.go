@@ -21,13 +21,14 @@ import (
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/relay/relaytest"
 )
 
 const generatedPassword = "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"
 
-func signUp(ctx context.Context, relays *relaytest.Network, name string) error {
-	session, err := fetch.Dial(ctx, relays.Network(), address.Address(name+"@relay1.test"), generatedPassword)
+func signUp(ctx context.Context, relays *relaytest.Network, owner address.Address) error {
+	session, err := fetch.Dial(ctx, relays.Network(), owner, generatedPassword)
 	if err == nil {
 		session.Close()
 	}
@@ -44,7 +45,7 @@ func hasProblem(t *testing.T, relays *relaytest.Network, text string) bool {
 type largeDiskFS struct{ vfs.FS }
 
 func (largeDiskFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: 10_000 << 16, TotalBytes: 10_000 << 16}, nil
+	return vfs.DiskUsage{AvailBytes: store.ReservedBytes + 10_000<<16, TotalBytes: 1 << 40}, nil
 }
 
 func TestConcurrentSignUpsNeverExceedTheAdvertisedCapacity(t *testing.T) {
@@ -81,7 +82,7 @@ func TestConcurrentSignUpsNeverExceedTheAdvertisedCapacity(t *testing.T) {
 			}
 			// Accounts that stay offline need no connection.
 			relays.Clock().Jump(48 * time.Hour)
-			if err := signUp(t.Context(), relays, "later"); (err == nil) != (name == "connections") {
+			if err := signUp(t.Context(), relays, "later@relay1.test"); (err == nil) != (name == "connections") {
 				t.Errorf("a sign-up after two days returned %v", err)
 			}
 		})

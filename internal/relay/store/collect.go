@@ -101,7 +101,7 @@ func (d *Disk) chooseLivePercent() int64 {
 	usage, err := d.fs.GetDiskUsage(d.directory)
 	switch {
 	case err != nil:
-	case usage.AvailBytes < 4*reservedBytes:
+	case usage.AvailBytes < 4*ReservedBytes:
 		return 90
 	case usage.AvailBytes < d.GetStats().DiskBytes:
 		return 66

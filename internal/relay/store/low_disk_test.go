@@ -33,7 +33,7 @@ func TestCollectorCopiesOnlyWhatFits(t *testing.T) {
 		if count := countArchives(testSegmentBytes / 2); count != 0 {
 			t.Errorf("%d archives were written without room, expected 0", count)
 		}
-		if countArchives(reservedBytes/2) == 0 {
+		if countArchives(ReservedBytes/2) == 0 {
 			t.Error("no archive was written although there was room")
 		}
 		requireBlobs(t, s, kept)

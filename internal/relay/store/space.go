@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// reservedBytes stay free for flushes, compactions and the writes that
+	// ReservedBytes stay free for flushes, compactions and the writes that
 	// delete mail.
-	reservedBytes = 256 << 20
+	ReservedBytes = 256 << 20
 	// minFreeBytes stay free while data is copied in order to free more.
 	minFreeBytes = 16 << 20
 	// spaceCheckInterval bounds the age of the figure for free space.
@@ -45,7 +45,7 @@ func (m *spaceMonitor) checkSpace(allowance Allowance) error {
 		usage, err := m.fs.GetDiskUsage(m.directory)
 		var missingBytes uint64
 		if err == nil {
-			missingBytes = reservedBytes - min(usage.AvailBytes, reservedBytes)
+			missingBytes = ReservedBytes - min(usage.AvailBytes, ReservedBytes)
 		}
 		if missingBytes > 0 && m.missingBytes == 0 {
 			m.fs.logger.Error("disk is nearly full; new mail is deferred", "available_bytes", usage.AvailBytes)
@@ -72,9 +72,9 @@ type Allowance uint64
 
 const (
 	// HalfReserve is for copying what remains of a blob.
-	HalfReserve Allowance = reservedBytes / 2
+	HalfReserve Allowance = ReservedBytes / 2
 	// WholeReserve is for small writes, such as the notification of a refused message.
-	WholeReserve Allowance = reservedBytes
+	WholeReserve Allowance = ReservedBytes
 )
 
 // UseReserve lowers the limit of CheckSpace until restore is called.

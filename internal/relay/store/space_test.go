@@ -26,12 +26,12 @@ func TestNearlyFullDiskRefusesBlobsAndAcceptsDeletions(t *testing.T) {
 			time.Sleep(spaceCheckInterval)
 		}
 		requireNoError(t, s.Update(t.Context(), putTestBlob))
-		setAvailableBytes(reservedBytes - 1)
+		setAvailableBytes(ReservedBytes - 1)
 		if err := s.Update(t.Context(), putTestBlob); !errors.Is(err, ErrDiskFull) {
 			t.Fatalf("PutBlob returned %v, expected ErrDiskFull", err)
 		}
 		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(1<<1, 1) }))
-		setAvailableBytes(reservedBytes)
+		setAvailableBytes(ReservedBytes)
 		requireNoError(t, s.Update(t.Context(), putTestBlob))
 	})
 }
