@@ -53,4 +53,4 @@ A relay that reaches no witness still serves, because the alternative makes ever
 | An old copy that started while its witnesses were down overwrote their greater generation when they returned, and went on reusing UIDs. | The relay restarts its services with the skip. That also covers a witness that the shorter check has not waited for. |
 | Three nodes that were all rolled back overwrote the greater generation too. | The leader restarts its services in the same way. A former leader meets its successor's generation, but cannot commit the skip. |
 | A reinstalled relay that kept the DKIM key of three former nodes stopped as their old copy. | A store without accounts and without a generation overwrites the record. It has no old data, and a new key would evade the witnesses anyway. |
-| A backup from before `relay minimize` had no seal, and accepted mail that nobody would fetch. | The record says whether the relay is minimal, and a one-node copy that finds a newer such record seals itself. It adopts the generation too, so deleting the seal stays the only override. |
+| A backup from before `relay minimize` had no seal, and accepted mail that nobody would fetch. | The record says whether the relay is minimal, and a one-node copy that finds a newer such record seals itself. At first that also sealed an original whose seal the operator had deleted, so the file `was-minimized` now outlives the seal. |

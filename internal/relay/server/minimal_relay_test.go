@@ -43,8 +43,12 @@ func TestMinimalRelayKeepsUnfetchedUpdates(t *testing.T) {
 	}
 }
 
+// The relay has no witness, which would skip UIDs too, and possibly while the test runs.
 func TestUnsealedOriginalReusesNoUIDOfItsMinimalRelay(t *testing.T) {
-	n := startClosingNetwork(t, 40*day)
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	n := closingNetwork{Network: relays, t: t, owner: relays.CreateAccount(0), sender: relays.CreateAccount(0)}
+	n.announceShutdown(40 * day)
 	original := n.Config(0)
 	n.switchToMinimalRelay()
 	before := n.GetLastCursor(n.owner)

@@ -40,6 +40,9 @@ const minimalUIDCount = 256
 // never fetch what it accepts.
 const sealFileName = "minimized"
 
+// sealHistoryFileName outlives the seal, and is in no backup. The witnesses do not undo the operator's deletion of the seal.
+const sealHistoryFileName = "was-minimized"
+
 // ErrQueueNotEmpty means that Minimize would discard mail that only the original can send.
 var ErrQueueNotEmpty = errors.New("the relay has not sent all its mail")
 
@@ -110,7 +113,16 @@ func Minimize(ctx context.Context, directory, target string, options MinimizeOpt
 }
 
 func (c Config) writeSeal() error {
-	return atomicfile.Write(c.resolvePath(sealFileName), []byte("This file keeps the relay from starting, because a minimal relay replaces it. Delete it only if none has ever run.\n"), 0o644)
+	err := atomicfile.Write(c.resolvePath(sealFileName), []byte("This file keeps the relay from starting, because a minimal relay replaces it. Delete it only if none has ever run.\n"), 0o644)
+	if err != nil {
+		return err
+	}
+	return atomicfile.Write(c.resolvePath(sealHistoryFileName), nil, 0o644)
+}
+
+func (c Config) wasSealed() bool {
+	_, err := os.Stat(c.resolvePath(sealHistoryFileName))
+	return err == nil
 }
 
 // checkNotSealed returns an error if Minimize has replaced the relay.

@@ -56,17 +56,16 @@ func isMinimalStore(ctx context.Context, database *store.Store) (isMinimal bool,
 	return isMinimal, err
 }
 
-// continueAbove seals a one-node copy from before Minimize. It still adopts the minimal relay's
-// generation, so that the operator can remove the seal as from the original.
+// continueAbove seals a one-node copy from before Minimize instead.
 func (s *Server) continueAbove(ctx context.Context, outdated *witness.OutdatedError) error {
 	isMinimal, err := isMinimalStore(ctx, s.store)
-	if err == nil && outdated.IsMinimal() && !isMinimal && s.node.Load() == nil {
-		err = s.config.writeSeal()
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		err = outdated.ContinueAbove(ctx, s.buildWitnessOptions(), mailbox.ContinueAbove)
+	if outdated.IsMinimal() && !isMinimal && s.node.Load() == nil && !s.config.wasSealed() {
+		return cmp.Or(s.config.writeSeal(), s.config.checkNotSealed())
 	}
-	return cmp.Or(err, s.config.checkNotSealed())
+	return outdated.ContinueAbove(ctx, s.buildWitnessOptions(), mailbox.ContinueAbove)
 }
 
 // newWitnessTask returns the task that publishes the store's generation, and acts if the store is an old copy.

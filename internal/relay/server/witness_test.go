@@ -230,3 +230,16 @@ func TestBackupFromBeforeMinimizeIsSealedAtItsStart(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, started.Close())
 }
+
+func TestWitnessesDoNotSealAnOriginalWhoseSealIsDeleted(t *testing.T) {
+	r := startWitnessedRelay(t)
+	closing, original := closingNetwork{Network: r.Network, t: t, owner: r.login}, r.Config(0)
+	closing.announceShutdown(40 * day)
+	closing.switchToMinimalRelay()
+	r.waitForNextGeneration()
+	r.Stop(0)
+	requireNoError(t, os.Remove(filepath.Join(original.Directory, "minimized")))
+	started, err := r.startConfig(original)
+	requireNoError(t, err)
+	requireNoError(t, started.Close())
+}
