@@ -228,6 +228,9 @@ func GetStatus(ctx context.Context, directory string) (Status, error) {
 // Census has the figures of a Status that need a pass over all accounts.
 type Census = server.Census
 
+// Awareness says how many of the users who have not moved know of the shutdown.
+type Awareness = server.Awareness
+
 // Verdict says whether the relay can be switched off permanently.
 type Verdict = server.Verdict
 

@@ -4,27 +4,32 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/server"
 )
 
 func (c *relayCommands) newShutdownCommand() *cobra.Command {
 	var (
-		dateText    string
-		suggestions []string
-		withdraw    bool
+		dateText, messagePath string
+		suggestions           []string
+		withdraw              bool
 	)
 	command := &cobra.Command{
-		Use:   "shutdown --date DATE [--suggest RELAY...]",
+		Use:   "shutdown --date DATE [--suggest RELAY...] [--message FILE]",
 		Short: "Announce that the relay will close: stop sign-ups and tell every user",
 		Long: `Announce that the relay will close: stop sign-ups and tell every user.
 
-Run the command again to change the date or the suggestions. The relay keeps running past
-the date. Once stopping is safe, it becomes a minimal relay, which tells returning users what to do.`,
+Users who have not moved get a reminder 30, 7 and 1 days before the date. Run the
+command again, with all its flags, to replace the notice.
+
+The relay keeps running past the date. Once stopping is safe, it becomes a minimal
+relay, which tells returning users what to do.`,
 		Example: `  vostok relay shutdown --date 2030-06-30 --suggest chat.example.net chat.example.com
   vostok relay shutdown --withdraw`,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -32,14 +37,19 @@ the date. Once stopping is safe, it becomes a minimal relay, which tells returni
 			switch {
 			case len(arguments) > 0 && len(suggestions) == 0:
 				return addUsageHint(command, fmt.Errorf("unexpected argument %q", arguments[0]))
-			case withdraw && (dateText != "" || len(suggestions) > 0):
-				return addUsageHint(command, errors.New("--withdraw takes neither --date nor --suggest"))
+			case withdraw && (dateText != "" || len(suggestions) > 0 || messagePath != ""):
+				return addUsageHint(command, errors.New("--withdraw takes none of --date, --suggest and --message"))
 			case !withdraw:
 				date, err := parseShutdownDate(dateText)
 				if err != nil {
 					return addUsageHint(command, err)
 				}
 				notice = &server.ShutdownNotice{Date: date, SuggestedRelays: append(suggestions, arguments...)}
+				if command.Flags().Changed("message") {
+					if notice.Message, err = readShutdownMessage(messagePath); err != nil {
+						return fmt.Errorf("--message %s: %w", messagePath, err)
+					}
+				}
 			}
 			result, err := server.SetShutdown(command.Context(), c.directory, notice)
 			if err != nil {
@@ -53,8 +63,29 @@ the date. Once stopping is safe, it becomes a minimal relay, which tells returni
 	}
 	command.Flags().StringVar(&dateText, "date", "", "`DATE` of the shutdown: YYYY-MM-DD (00:00 UTC) or an RFC 3339 time")
 	command.Flags().StringSliceVar(&suggestions, "suggest", nil, "one or more `RELAY`s that users can move to (default: the partner relays)")
+	command.Flags().StringVar(&messagePath, "message", "", "plain text `FILE` with your own words to the users, of up to 4 KiB")
 	command.Flags().BoolVar(&withdraw, "withdraw", false, "withdraw the notice and open sign-ups again")
 	return command
+}
+
+func readShutdownMessage(path string) (string, error) {
+	const maxFileBytes = 1 << 20 // Decoding and trimming shorten a file, so ParseMessage has the exact limit.
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close() //nolint:errcheck // Nothing was written.
+	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err != nil {
+		return "", err
+	} else if len(content) > maxFileBytes {
+		return "", fmt.Errorf("the file exceeds %d bytes", notice.MaxMessageBytes)
+	}
+	message, err := notice.ParseMessage(content)
+	if err == nil && message == "" {
+		err = errors.New("the file has no text")
+	}
+	return message, err
 }
 
 func parseShutdownDate(text string) (time.Time, error) {
@@ -75,6 +106,9 @@ func printShutdownResult(w io.Writer, notice *server.ShutdownNotice) {
 		return
 	}
 	fmt.Fprintf(w, "Announced the shutdown for %s. Sign-ups are closed, and every account gets a mail.\n", notice.Date.Format(time.DateOnly))
+	if len(notice.SuggestedRelays) > 0 {
+		fmt.Fprintln(w, "Suggested relays:", strings.Join(notice.SuggestedRelays, ", "))
+	}
 	fmt.Fprintln(w, "Delta Chat users who have not subscribed see only a private move link under Settings, Connectivity, so point them to it.")
 	fmt.Fprintln(w, "Follow the moves with 'vostok relay status'.")
 }

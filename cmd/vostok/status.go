@@ -51,6 +51,11 @@ func printStatus(w io.Writer, status client.Status) {
 		}
 		printField("Contacts", "%s", counts)
 	}
+	for _, notice := range status.Shutdowns {
+		if notice.Message != "" {
+			printField("Shutdown", "%s", quoteOperatorMessage(notice))
+		}
+	}
 	for _, move := range status.AutoMoves {
 		printField("Auto move", "%s", describeAutoMove(move))
 	}

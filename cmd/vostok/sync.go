@@ -98,6 +98,9 @@ func (app *application) printEvent(device *client.Client, event client.Event) er
 	case client.ShutdownAnnounced:
 		return app.printResult(map[string]any{"event": "shutdown", "notice": event.Notice}, func(w io.Writer) {
 			fmt.Fprintln(w, "Notice:", describeShutdown(device, event.Notice))
+			if event.Notice.Message != "" {
+				fmt.Fprintln(w, "Notice:", quoteOperatorMessage(event.Notice))
+			}
 		})
 	case client.AutoMovePlanned:
 		return app.printResult(map[string]any{"event": "auto_move", "move": event.Move}, func(w io.Writer) {

@@ -63,6 +63,11 @@ func describeShutdown(device *client.Client, notice client.ShutdownNotice) strin
 	return fmt.Sprintf("your relay %s shuts down on %s; %s", notice.Relay, formatTime(notice.Date), suggestLeaving(notice, notices, addresses))
 }
 
+// quoteOperatorMessage marks each line, so that the text cannot pass for output of this program.
+func quoteOperatorMessage(notice client.ShutdownNotice) string {
+	return "the operator of " + notice.Relay + " writes:\n> " + strings.ReplaceAll(notice.Message, "\n", "\n> ")
+}
+
 // suggestLeaving returns the advice for leaving the relay of notice. 'vostok move RELAY' would
 // also remove the addresses on the relays that stay.
 func suggestLeaving(notice client.ShutdownNotice, notices []client.ShutdownNotice, addresses []client.Address) string {
@@ -102,6 +107,9 @@ func (w *addressWatcher) handleEvent(event client.Event) {
 	}
 	if replaced, isReplacement := event.(client.AddressReplaced); isReplacement && !w.app.printsEvents {
 		w.app.printWarning(describeReplacement(replaced))
+	}
+	if announced, isNotice := event.(client.ShutdownAnnounced); isNotice && announced.Notice.Message != "" && !w.app.printsEvents {
+		w.app.printWarning(quoteOperatorMessage(announced.Notice))
 	}
 	if w.onEvent != nil {
 		w.onEvent(event)

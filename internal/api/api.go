@@ -115,6 +115,8 @@ type Limits struct {
 type ShutdownNotice struct {
 	Date            time.Time `json:"date"`
 	SuggestedRelays []string  `json:"suggested_relays,omitempty"`
+	// Message is the operator's own plain text, with LF line ends. A change of it alone keeps AnnouncedAt.
+	Message string `json:"message,omitempty"`
 	// AnnouncedAt is the time of the last change, from which automatic moves are spread. The relay
 	// sets it and Weights, and the notice mail has neither.
 	AnnouncedAt time.Time `json:"announced_at,omitzero"`
@@ -150,6 +152,8 @@ type DeviceRequest struct {
 	// IsDeferrable lets the relay reply before its commit, so that the request needs no fsync of
 	// its own. Only a device that is linked already may set it: a loss then only keeps mail longer.
 	IsDeferrable bool `json:"is_deferrable,omitempty"`
+	// HasOtherAddress says that the relay list has an address on another relay. A closing relay counts such users.
+	HasOtherAddress bool `json:"has_other_address,omitempty"`
 }
 
 // DeviceCursor states that a device has stored every message up to UID. The zero

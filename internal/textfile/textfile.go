@@ -2,7 +2,10 @@
 package textfile
 
 import (
+	"errors"
 	"os"
+	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -19,4 +22,13 @@ func Decode(content []byte) []byte {
 func Read(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	return Decode(content), err
+}
+
+// Normalize returns the decoded content with LF line ends, and without white space around it.
+func Normalize(content []byte) (string, error) {
+	text := strings.TrimSpace(strings.ReplaceAll(string(Decode(content)), "\r\n", "\n"))
+	if !utf8.ValidString(text) || strings.ContainsRune(text, 0) {
+		return "", errors.New("the content is not UTF-8 text; save it in that encoding")
+	}
+	return text, nil
 }

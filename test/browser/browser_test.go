@@ -146,7 +146,7 @@ func TestDashboardShowsMovesAndDelays(t *testing.T) {
 	})
 
 	dashboard := openPage(t, relays, "dashboard", "http://"+relays.Server(0).MonitoringAddr().String())
-	dashboard.requireTexts("It is not safe to switch this relay off", "Active users who have not moved: 1.", "1 of 2 users have moved", "1 in the last 24 hours", "<td>relay2.test</td><td>1</td><td>0</td><td>unreachable since")
+	dashboard.requireTexts("It is not safe to switch this relay off", "Active users who have not moved: 1.", "1 of 2 users have moved", "Cannot be told</th><td>1<", "1 in the last 24 hours", "<td>relay2.test</td><td>1</td><td>0</td><td>unreachable since")
 	for _, login := range []api.Credentials{moved, remaining, target} {
 		if strings.Contains(dashboard.document, login.Address.Local()) {
 			t.Errorf("the dashboard names %s", login.Address)

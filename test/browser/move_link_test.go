@@ -5,7 +5,9 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -13,11 +15,15 @@ func TestMovePageOffersTheSuggestedRelayUntilItIsUsed(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	login := relays.CreateAccount(0)
-	announceShutdown(t, relays)
+	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{
+		Date: time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC), SuggestedRelays: []string{relays.Domain(1)},
+		Message: "Grüße, and <b>thanks</b>.\r\n" + strings.Repeat("long", 30),
+	})
+	requireNoError(t, err)
 	url := relaytest.FindMoveLink(relays.FetchQuotaLines(login))
 	offer := renderPage(t, relays, "move-phone", url, phoneWidth)
 	requireRightMargin(t, offer.screenshot)
-	offer.requireTexts("shuts down on 4 March 2099", login.Address.String(), ">Add relay2.test</a>")
+	offer.requireTexts("shuts down on 4 March 2099", login.Address.String(), ">Add relay2.test</a>", ">Grüße, and &lt;b&gt;thanks&lt;/b&gt;.\nlong")
 	link := html.UnescapeString(regexp.MustCompile(`dcaccount:[^"]+`).FindString(offer.document))
 	if code, _ := runProgram(t, "zbarimg", "--quiet", "--raw", offer.screenshot); strings.TrimSpace(code) != link {
 		t.Errorf("the QR code on the screen reads %q, expected %q", code, link)

@@ -2,12 +2,17 @@ package e2e
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"example.org/vostok/relay/relaytest"
 )
 
 // requireOutput runs the binary, and checks its success and that stdout and
@@ -65,4 +70,28 @@ func TestRelayInitPrintsRecordsAndCommandsNeedARunningRelay(t *testing.T) {
 	requireOutput(t, append(initRelay, "--known-relay", "relay2.test"), false, "already holds a relay")
 	requireOutput(t, []string{"relay", "dns", "--dir", directory}, true, "_dmarc.relay1.test. IN TXT")
 	requireOutput(t, []string{"relay", "shutdown", "--dir", directory, "--withdraw"}, false, "not running", "vostok relay run")
+}
+
+func TestOperatorMessageReachesUsersAsText(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	alice, path := createProfile(t, relays.NetworkFile(), "relay1.test"), filepath.Join(t.TempDir(), "message.txt")
+	shutdown := []string{"relay", "shutdown", "--dir", relays.Config(0).Directory, "--date", "2099-03-04", "--message", path}
+	requireOutput(t, shutdown, false, "no such file")
+	for content, expected := range map[string]string{"Gr\xfc\xdfe": "not UTF-8", "\ufeff\r\n": "has no text", strings.Repeat("x", 4097): "exceeds 4096 bytes"} {
+		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+		requireOutput(t, shutdown, false, expected)
+	}
+	if announced := relays.GetStatus(0).Shutdown; announced != nil {
+		t.Fatalf("a refused command has announced %+v", announced)
+	}
+
+	content, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("Grüße <b>\x1b[2J\r\nwarning: thanks\r\n")
+	requireNoError(t, errors.Join(err, os.WriteFile(path, []byte(content), 0o600)))
+	requireOutput(t, shutdown, true, "Announced the shutdown")
+	relays.WaitUntilSettled()
+	for _, command := range []string{"sync", "status"} {
+		requireOutput(t, []string{command, "--profile", alice.directory, "--network", relays.NetworkFile()}, true, "relay1.test writes:\n> Grüße <b>\\x1b[2J\n> warning: thanks\n")
+	}
+	requireOutput(t, []string{"relay", "status", "--dir", relays.Config(0).Directory, "--json"}, true, `"awareness":{"has_other_address":0,"notified":1,"unnotified":0,"unnotifiable":0}`)
 }

@@ -35,13 +35,17 @@ func TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing(t *testing.T) 
 
 	relays.Stop(0)
 	relays.Restart(0)
-	shutdown := &relay.ShutdownNotice{Date: time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC), SuggestedRelays: []string{relays.Domain(1)}}
+	shutdown := &relay.ShutdownNotice{Date: time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC), SuggestedRelays: []string{relays.Domain(1)}, Message: "Grüße\n-- \nthe operator"}
 	announcement, withdrawal := notice.FormatText("relay1.test", shutdown), notice.FormatText("relay1.test", nil)
 	_, err := relays.Server(0).SetShutdown(t.Context(), shutdown)
 	requireNoError(t, err)
 	early.callMethod(nil, "stop_io") // Skips the delay before it reconnects.
 	early.callMethod(nil, "start_io")
 	early.waitForTexts(earlyChatID, welcome, announcement)
+	status, err := relays.Server(0).GetFullStatus(t.Context())
+	if expected := (relay.Awareness{Notified: 1, Unnotifiable: 1}); err != nil || *status.Census.Awareness != expected {
+		t.Fatalf("the census is %+v with the error %v, expected %+v", status.Census.Awareness, err, expected)
+	}
 	lateChatID := late.subscribeToNotices()
 	confirmation := "Your address " + late.login.Address.String() + " is subscribed.\n\n" + announcement
 	late.waitForTexts(lateChatID, confirmation)

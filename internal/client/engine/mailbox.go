@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -221,9 +222,17 @@ func (c *Client) acknowledgeMail(ctx context.Context, mailbox store.Mailbox, int
 	if age := now.Sub(progress.AcknowledgedAt); age >= 0 && age < interval {
 		return progress.AcknowledgedAt.Add(interval), nil
 	}
+	mailboxes, err := profile.Read(c.Profile, (*store.Tx).ListMailboxes)
+	if err != nil {
+		return time.Time{}, err
+	}
+	hasOtherAddress := slices.ContainsFunc(mailboxes, func(other store.Mailbox) bool {
+		return !other.Draining && other.Address.Domain() != mailbox.Address.Domain()
+	})
 	err = devices.CallDeviceAPI(ctx, func(ctx context.Context) error {
 		return c.API.AcknowledgeMail(ctx, profile.GetCredentials(mailbox), c.GetDeviceID(), api.DeviceRequest{
 			DeviceCursor: api.DeviceCursor(progress.Stored), AccountRequest: api.AccountRequest{Devices: siblings}, IsDeferrable: isDeferrable,
+			HasOtherAddress: hasOtherAddress && !mailbox.Draining,
 		})
 	})
 	if err != nil {

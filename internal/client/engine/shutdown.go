@@ -26,6 +26,8 @@ type ShutdownNotice struct {
 	Relay           string    `json:"relay"`
 	Date            time.Time `json:"date"`
 	SuggestedRelays []string  `json:"suggested_relays,omitempty"`
+	// Message is the operator's own text. It is untrusted, and can have several lines.
+	Message string `json:"message,omitempty"`
 }
 
 // ShutdownAnnounced is the event for a notice from the relay of a current address.
@@ -62,7 +64,7 @@ func (c *Client) saveNotice(tx *store.Tx, mailbox profile.Address, shutdown *api
 	}
 	notices = slices.DeleteFunc(notices, func(stored ShutdownNotice) bool { return stored.Relay == mailbox.Domain() })
 	if shutdown != nil {
-		added := ShutdownNotice{mailbox.Domain(), shutdown.Date, automove.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions)}
+		added := ShutdownNotice{mailbox.Domain(), shutdown.Date, automove.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions), readMessage(shutdown)}
 		notices = append(notices, added)
 		a, err := records.LoadAccount(tx)
 		if err != nil {
@@ -74,6 +76,12 @@ func (c *Client) saveNotice(tx *store.Tx, mailbox profile.Address, shutdown *api
 		}
 	}
 	return profile.SaveJSONState(tx, noticesStateName, notices)
+}
+
+// readMessage drops a text that the relay should have refused.
+func readMessage(shutdown *api.ShutdownNotice) string {
+	message, _ := notice.ParseMessage([]byte(shutdown.Message))
+	return message
 }
 
 // noticeRecovery says which relays must be asked for their current notice: those that have mailed one
@@ -138,7 +146,7 @@ func (c *Client) readRelayInfo(ctx context.Context, mailbox profile.Address) (fa
 func (c *Client) correctNotice(tx *store.Tx, mailbox profile.Address, shutdown *api.ShutdownNotice) error {
 	notices, err := profile.LoadJSONState[[]ShutdownNotice](tx, noticesStateName)
 	if err != nil || shutdown != nil && slices.ContainsFunc(notices, func(stored ShutdownNotice) bool {
-		return stored.Relay == mailbox.Domain() && stored.Date.Unix() == shutdown.Date.Unix() &&
+		return stored.Relay == mailbox.Domain() && stored.Date.Unix() == shutdown.Date.Unix() && stored.Message == readMessage(shutdown) &&
 			slices.Equal(stored.SuggestedRelays, automove.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions))
 	}) {
 		return err

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"mime/quotedprintable"
 	"net/mail"
 	"strings"
 	"time"
@@ -49,26 +50,34 @@ func FormatText(domain string, shutdown *api.ShutdownNotice) string {
 		"If this text is an encrypted chat message, you can also remove this relay: it then forwards your mail.",
 		"In Vostok, run: vostok move",
 	}
-	return appendSuggestions(lines, shutdown)
+	return appendDetails(lines, domain, shutdown)
+}
+
+// FormatReminder is FormatText for a notice that was sent before.
+func FormatReminder(domain string, shutdown *api.ShutdownNotice) string {
+	return "This is a reminder.\n\n" + FormatText(domain, shutdown)
 }
 
 // FormatClosed is FormatText for a relay that has stopped accepting mail.
 func FormatClosed(domain string, shutdown *api.ShutdownNotice) string {
-	return appendSuggestions([]string{
+	return appendDetails([]string{
 		"The relay " + domain + " has shut down. Your address there can neither send nor receive mail.",
 		"",
 		"Your chats and contacts stay. Move to another relay, and your app tells your contacts the new address.",
 		"In Delta Chat, add a relay in the advanced settings, and then remove this one.",
 		"In Vostok, run: vostok move",
-	}, shutdown)
+	}, domain, shutdown)
 }
 
-func appendSuggestions(lines []string, shutdown *api.ShutdownNotice) string {
+func appendDetails(lines []string, domain string, shutdown *api.ShutdownNotice) string {
 	if len(shutdown.SuggestedRelays) > 0 {
 		lines = append(lines, "", "Suggested relays:")
 	}
 	for _, suggested := range shutdown.SuggestedRelays {
 		lines = append(lines, "https://"+suggested)
+	}
+	if shutdown.Message != "" {
+		lines = append(lines, "", QuoteMessage(domain, shutdown.Message))
 	}
 	return strings.Join(lines, "\n")
 }
@@ -113,6 +122,14 @@ func FormatMissingAddress(domain string) string {
 
 // Format returns the mail with the text of [FormatText].
 func Format(domain string, shutdown *api.ShutdownNotice, now time.Time) []byte {
+	if shutdown != nil && now.After(shutdown.Date) {
+		return FormatMail(domain, shutdown, now, FormatClosed(domain, shutdown))
+	}
+	return FormatMail(domain, shutdown, now, FormatText(domain, shutdown))
+}
+
+// FormatMail returns the mail with the header of shutdown, and text as its body.
+func FormatMail(domain string, shutdown *api.ShutdownNotice, now time.Time, text string) []byte {
 	subject := domain + " stays open"
 	fields := []string{shutdownField + ": " + withdrawnValue}
 	if shutdown != nil {
@@ -121,16 +138,18 @@ func Format(domain string, shutdown *api.ShutdownNotice, now time.Time) []byte {
 		for _, suggested := range shutdown.SuggestedRelays {
 			fields = append(fields, suggestionField+": "+suggested)
 		}
-	}
-	text := FormatText(domain, shutdown)
-	if shutdown != nil && now.After(shutdown.Date) {
-		text = FormatClosed(domain, shutdown)
+		if shutdown.Message != "" {
+			fields = append(fields, formatMessageField(shutdown.Message))
+		}
 	}
 	var output bytes.Buffer
 	fmt.Fprintf(&output, "From: \"%s\" <%s>\r\nTo: \"hidden-recipients\": ;\r\nSubject: %s\r\n", domain, Sender(domain), subject)
 	fmt.Fprintf(&output, "Date: %s\r\nMessage-ID: <%s@%s>\r\n", now.UTC().Format(time.RFC1123Z), rand.Text(), domain)
-	fmt.Fprintf(&output, "%s\r\nMIME-Version: 1.0\r\nContent-Type: text/plain; charset=us-ascii\r\n\r\n", strings.Join(fields, "\r\n"))
-	fmt.Fprintf(&output, "%s\r\n", strings.ReplaceAll(text, "\n", "\r\n"))
+	fmt.Fprintf(&output, "%s\r\nMIME-Version: 1.0\r\nContent-Type: text/plain; charset=utf-8\r\n", strings.Join(fields, "\r\n"))
+	output.WriteString("Content-Transfer-Encoding: quoted-printable\r\n\r\n")
+	body := quotedprintable.NewWriter(&output)
+	_, _ = body.Write([]byte(text + "\n")) // A buffer does not fail.
+	_ = body.Close()
 	return output.Bytes()
 }
 
@@ -152,7 +171,7 @@ func Parse(domain string, raw []byte) (shutdown *api.ShutdownNotice, isNotice bo
 	if err != nil {
 		return nil, false
 	}
-	shutdown = &api.ShutdownNotice{Date: date.UTC()}
+	shutdown = &api.ShutdownNotice{Date: date.UTC(), Message: parseMessageField(message.Header.Get(messageField))}
 	for _, text := range message.Header[suggestionField] {
 		if suggested, err := address.ParseDomain(text); err == nil && len(shutdown.SuggestedRelays) < MaxSuggestions {
 			shutdown.SuggestedRelays = append(shutdown.SuggestedRelays, suggested)

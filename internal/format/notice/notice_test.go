@@ -1,7 +1,11 @@
 package notice
 
 import (
+	"io"
+	"mime/quotedprintable"
 	"reflect"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,4 +36,20 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("round trip of %+v returned %+v", parsed, again)
 		}
 	})
+}
+
+func TestOperatorMessageStaysText(t *testing.T) {
+	message := "Grüße =20\n\nVostok-Shutdown: withdrawn\n.\n" + strings.Repeat("x", 3000)
+	expected := &api.ShutdownNotice{Date: time.Unix(2e9, 0).UTC(), Message: message}
+	raw := Format("a.test", expected, time.Unix(1e9, 0))
+	if parsed, _ := Parse("a.test", raw); !reflect.DeepEqual(parsed, expected) {
+		t.Errorf("Parse returned %+v, expected %+v", parsed, expected)
+	}
+	if regexp.MustCompile(`[^\r\n]{79}|[^ -~\r\n]`).Match(raw) {
+		t.Errorf("the mail has a long line or a byte outside ASCII:\n%s", raw)
+	}
+	_, encoded, _ := strings.Cut(string(raw), "\r\n\r\n")
+	if body, err := io.ReadAll(quotedprintable.NewReader(strings.NewReader(encoded))); err != nil || !strings.Contains(string(body), strings.ReplaceAll(message, "\n", "\r\n")) {
+		t.Errorf("the body is %q with the error %v, expected the message", body, err)
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -99,6 +100,8 @@ type Census struct {
 	ActiveAccounts, DormantAccounts uint64
 	// MovedUsers counts the users whose addresses here are all draining or retired.
 	MovedUsers uint64
+	// Awareness divides ActiveAccounts and DormantAccounts. It is nil unless a shutdown is announced, and on a minimal relay.
+	Awareness *shutdown.Awareness
 	// UnfetchedMessages counts the chat that neither a client nor a new address has,
 	// and UnfetchedAccounts the mailboxes that hold it.
 	UnfetchedMessages, UnfetchedAccounts uint64
@@ -141,7 +144,20 @@ func (s *Service) GetCensus(ctx context.Context) (census Census, err error) {
 func (s *Service) takeCensus(ctx context.Context) (Census, error) {
 	census := Census{TakenAt: s.options.Mailboxes.ConvertToWallTime(s.options.Clock.Now())}
 	destinations := map[uint64]bool{}
-	err := s.options.Mailboxes.VisitAccounts(ctx, func(reader store.Reader, holder account.Account) error {
+	var closing shutdown.State
+	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+		isMinimal, err := account.IsMinimal(reader)
+		if err == nil && !isMinimal {
+			closing, err = shutdown.Load(reader)
+		}
+		return err
+	})
+	if err != nil {
+		return census, err
+	} else if closing.Notice != nil {
+		census.Awareness = new(shutdown.Awareness)
+	}
+	err = s.options.Mailboxes.VisitAccounts(ctx, func(reader store.Reader, holder account.Account) error {
 		if holder.State == account.Deleted || holder.Restriction == account.Banned {
 			return nil
 		}
@@ -159,6 +175,11 @@ func (s *Service) takeCensus(ctx context.Context) (Census, error) {
 			census.DormantAccounts++
 		default:
 			census.ActiveAccounts++
+		}
+		if census.Awareness != nil && !usage.state.hasMoved(holder) {
+			if err := census.Awareness.AddUser(reader, closing.Notice, holder.Address, usage.Mailbox.DeviceCount > 0); err != nil {
+				return err
+			}
 		}
 		census.UnfetchedMessages += uint64(usage.Mailbox.UnfetchedCount)
 		census.UnfetchedAccounts += countIf(usage.Mailbox.UnfetchedCount > 0)

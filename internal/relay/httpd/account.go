@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -89,6 +90,9 @@ func (h *Handler) putDevice(request *http.Request, owner address.Address) (any, 
 	}
 	acknowledge := func(tx *store.Tx) error {
 		if err := h.linkDevices(tx, owner, body.Devices); err != nil {
+			return err
+		}
+		if err := shutdown.SetOtherAddress(tx, owner, body.HasOtherAddress); err != nil {
 			return err
 		}
 		return h.options.Mailboxes.SetDeviceCursor(tx, owner, string(id), body.UIDValidity, body.UID)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
 )
@@ -152,6 +153,12 @@ func (item fetchItem) isWholeMessage() bool {
 	return (item.name == "BODY[]" || item.name == "RFC822") && item.maxSize == 0
 }
 
+// coversMessage reports whether the item has every byte of message, also in a push or in a partial range.
+func (item fetchItem) coversMessage(message entry) bool {
+	part := item.section
+	return part != nil && len(part.path) == 0 && part.specifier == "" && part.offset == 0 && (part.length == 0 || part.length >= message.Size) && item.appliesTo(message)
+}
+
 func (item fetchItem) needsContent(message entry) bool {
 	switch item.name {
 	case "FLAGS", "INTERNALDATE":
@@ -258,6 +265,10 @@ func (s *session) writeMessage(message entry, items []fetchItem) error {
 	s.conn.Print(")\r\n")
 	if !s.selection.hasDevices && message.NeedsFetchRecord() && len(s.sentUIDs) < maxSentUIDs && slices.ContainsFunc(items, fetchItem.isWholeMessage) {
 		s.sentUIDs = append(s.sentUIDs, message.UID)
+	}
+	if message.From == "" && message.Class == envelope.Chat && s.RecordDownload != nil && s.conn.Err() == nil &&
+		slices.ContainsFunc(items, func(item fetchItem) bool { return item.coversMessage(message) }) {
+		s.RecordDownload(s.ctx, s.owner, message.Received, s.selection.hasDevices)
 	}
 	return s.conn.Err()
 }

@@ -10,6 +10,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
@@ -54,6 +55,8 @@ type Dependencies struct {
 	Records *records.Service
 	// AddDeviceToken stores a token for push notifications.
 	AddDeviceToken func(ctx context.Context, owner address.Address, token string) error
+	// RecordDownload is called after a whole message that the relay itself wrote has been sent to owner.
+	RecordDownload func(ctx context.Context, owner address.Address, receivedAt time.Time, hasDevices bool)
 	MoveLinks      MoveLinks
 	// ServeAPI answers the request of an account that has logged in.
 	ServeAPI func(request *http.Request, holder account.Account) (status int, body []byte)

@@ -26,6 +26,7 @@ import (
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/schedule"
+	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -55,6 +56,7 @@ type Options struct {
 	Accounts  *account.Service
 	Mailboxes *mailbox.Service
 	Drains    Drains
+	Shutdown  *shutdown.Service
 	Gate      *admission.Gate
 	Peers     peer.Caller
 	// Clock dates tokens and tickets. ExpiryClock runs the timers.

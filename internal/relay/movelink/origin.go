@@ -141,6 +141,7 @@ func (s *Service) GetOffer(ctx context.Context, localToken string) (offer Offer,
 	if err != nil {
 		return Offer{}, err
 	}
+	s.options.Shutdown.RecordPageView(ctx, offer.Address)
 	s.classifySuggestions(ctx, &offer)
 	return offer, nil
 }

@@ -7,7 +7,7 @@ import (
 
 func (s *Server) buildMoveLinkService(set *services) {
 	set.moveLinks = movelink.New(movelink.Options{
-		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Drains: set.drains, Gate: set.gate, Peers: set.peers,
+		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Drains: set.drains, Shutdown: set.shutdown, Gate: set.gate, Peers: set.peers,
 		Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger, Secret: s.signer.GetIssuerKey(),
 	})
 	set.peers.Handle(peer.KindMoveLink, set.moveLinks.ServePeer)

@@ -57,6 +57,9 @@ func SetShutdown(ctx context.Context, directory string, shutdown *ShutdownNotice
 func (s *Server) reviewNotice(ctx context.Context, shutdown ShutdownNotice) (result ShutdownResult, err error) {
 	remaining, drain := shutdown.Date.Sub(s.options.Clock.Now()), s.config.Retention.Drain
 	shutdown.Date = shutdown.Date.UTC().Truncate(time.Second)
+	if shutdown.Message, err = notice.ParseMessage([]byte(shutdown.Message)); err != nil {
+		return result, fmt.Errorf("message: %w", err)
+	}
 	if len(shutdown.SuggestedRelays) == 0 {
 		shutdown.SuggestedRelays = s.config.PartnerRelays
 	}

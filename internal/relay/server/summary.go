@@ -57,6 +57,12 @@ func (s Status) summarizeRelay(add func(label, explanation, format string, argum
 	if census := s.Census; census != nil {
 		add("Users remaining", "A dormant user has not connected for a week, and may have left with Delta Chat.",
 			"%d (%d active, %d dormant)", census.ActiveUsers+census.DormantUsers, census.ActiveUsers, census.DormantUsers)
+		if awareness := census.Awareness; awareness != nil {
+			add("With another address", "Remaining users whose app has reported an address on another relay.", "%d", awareness.HasOtherAddress)
+			add("Told", "Other remaining users whose app has downloaded the notice and shows it, or who have opened their move link.", "%d", awareness.Notified)
+			add("Not told yet", "Their app will show the notice once it connects.", "%d", awareness.Unnotified)
+			add("Cannot be told", "Without Vostok or a subscription, they get no chat message, only a move link under Settings, Connectivity.", "%d", awareness.Unnotifiable)
+		}
 		add("Users moved", "A draining address forwards its mail. Afterwards it is retired, and refuses mail.",
 			"%d (addresses: %d draining, %d retired)", census.MovedUsers, s.Drains, s.RetiredAddresses)
 		add("Unfetched mail", "Chat that a device lacks and no new address has.",

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/website"
 )
 
@@ -26,6 +27,8 @@ type Census struct {
 	DormantUsers uint64 `json:"dormant_users"`
 	// MovedUsers have only draining or retired addresses here.
 	MovedUsers uint64 `json:"moved_users"`
+	// Awareness divides ActiveUsers and DormantUsers. It is nil unless a shutdown is announced, and on a minimal relay.
+	Awareness *Awareness `json:"awareness,omitempty"`
 	// UnfetchedMessages counts the chat that a device lacks and no new address has,
 	// and UnfetchedMailboxes the mailboxes that hold it.
 	UnfetchedMessages  uint64 `json:"unfetched_messages"`
@@ -40,6 +43,9 @@ type Census struct {
 	DormantMessages uint64 `json:"dormant_messages"`
 	FullMailboxes   uint64 `json:"full_mailboxes"`
 }
+
+// Awareness says how many of the users who have not moved know of the shutdown.
+type Awareness = shutdown.Awareness
 
 // Verdict says whether the relay can be switched off permanently.
 type Verdict struct {
@@ -111,7 +117,7 @@ func (s *Server) getLeaderStatus(ctx context.Context, _ struct{}) (status Status
 			TakenAt: census.TakenAt, ActiveUsers: census.ActiveAccounts, DormantUsers: census.DormantAccounts, MovedUsers: census.MovedUsers,
 			UnfetchedMessages: census.UnfetchedMessages, UnfetchedMailboxes: census.UnfetchedAccounts,
 			UnforwardedMessages: census.UnforwardedMessages, FailingForwards: census.FailingForwards, FullMailboxes: census.FullMailboxes,
-			RefusedForwards: census.RefusedForwards, DormantMessages: census.DormantMessages,
+			RefusedForwards: census.RefusedForwards, DormantMessages: census.DormantMessages, Awareness: census.Awareness,
 		}
 		return errors.Join(err, s.readStatus(ctx, set, &status))
 	})

@@ -1,6 +1,6 @@
 // Package shutdown keeps a relay's shutdown notice, and mails each change of it
 // to every active account exactly once: in cleartext, and also encrypted to the
-// accounts that have subscribed. It is also the relay's postmaster, who follows
+// accounts that have subscribed. It repeats the notice before the date. It is also the relay's postmaster, who follows
 // the relay lists of subscribers and starts their drains.
 package shutdown
 
@@ -36,6 +36,8 @@ const (
 	tableUnnotified            // local part -> nothing
 	tableCandidates            // local part -> certificate
 	tableCandidateFingerprints // fingerprint, local part -> nothing
+	tableNotified              // local part -> AnnouncedAt of the notice that the user has seen
+	tableOtherAddresses        // local part -> nothing
 )
 
 // A transaction of a mailing ends at either limit. Each subscriber costs a
@@ -90,7 +92,9 @@ func New(options Options) *Service {
 		if holder, _, _ := options.Accounts.Get(tx, owner); holder.State == account.Deleted { // The caller has just read the row.
 			subscribers.removeCertificate(tx, owner)
 			candidates.removeCertificate(tx, owner)
-			tx.Delete(buildUnnotifiedKey(owner))
+			for _, table := range []store.Table{tableUnnotified, tableNotified, tableOtherAddresses} {
+				tx.Delete(buildOwnerKey(table, owner))
+			}
 		} else if holder.IsReceiving() {
 			s.scheduleLateNotice(tx, owner)
 		}
@@ -110,6 +114,9 @@ func (s *Service) Run(ctx context.Context) error {
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	reader.Go(func() { s.readInbox(ctx) })
+	if err := s.adoptEarlierNotice(ctx); err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("no reminder of the shutdown is sent until the next start", "error", err)
+	}
 	return s.timers.Run(ctx)
 }
 
@@ -117,7 +124,7 @@ func (s *Service) Run(ctx context.Context) error {
 type State struct {
 	// Notice is nil unless a shutdown is announced.
 	Notice *api.ShutdownNotice
-	// IsMailing is true until every account has been sent the last change.
+	// IsMailing is true until every account has been sent the last change or reminder.
 	IsMailing bool
 
 	// mailedThrough is the last account that the mailing has passed.
@@ -126,6 +133,17 @@ type State struct {
 
 // Load returns the stored state.
 func Load(reader store.Reader) (State, error) {
+	state, err := loadStateRow(reader)
+	if state.Notice == nil {
+		return state, err
+	}
+	message, _, messageErr := reader.Get(buildMessageKey())
+	state.Notice.Message = string(message)
+	return state, errors.Join(err, messageErr, loadDistribution(reader, state.Notice))
+}
+
+// loadStateRow is Load with only the date and the suggestions of the notice.
+func loadStateRow(reader store.Reader) (State, error) {
 	value, found, err := reader.Get(store.NewKey(tableState))
 	if err != nil || !found {
 		return State{}, err
@@ -137,14 +155,24 @@ func Load(reader store.Reader) (State, error) {
 		for range row.ReadCount() {
 			state.Notice.SuggestedRelays = append(state.Notice.SuggestedRelays, row.ReadString())
 		}
-		err = loadDistribution(reader, state.Notice)
 	}
-	return state, errors.Join(err, row.Finish())
+	return state, row.Finish()
+}
+
+func buildMessageKey() store.Key { return store.NewKey(tableState).AppendString("message") }
+
+// saveDetails stores the parts of announced, which may be nil, that the state's row lacks.
+func saveDetails(tx *store.Tx, announced *api.ShutdownNotice) {
+	if saveDistribution(tx, announced); announced == nil || announced.Message == "" {
+		tx.Delete(buildMessageKey())
+	} else {
+		tx.Set(buildMessageKey(), []byte(announced.Message))
+	}
 }
 
 // GetClosingDate returns the date of the notice, or zero if there is none.
 func GetClosingDate(reader store.Reader) (time.Time, error) {
-	state, err := Load(reader)
+	state, err := loadStateRow(reader)
 	if state.Notice == nil {
 		return time.Time{}, err
 	}
@@ -184,7 +212,7 @@ func (s *Service) save(tx *store.Tx, state State) {
 func CopyNotice(source store.Reader, tx *store.Tx) error {
 	state, stateErr := Load(source)
 	tx.Set(store.NewKey(tableState), State{Notice: state.Notice}.encode())
-	saveDistribution(tx, state.Notice)
+	saveDetails(tx, state.Notice)
 	key, found, keyErr := source.Get(store.NewKey(tableSenderKey))
 	if found {
 		tx.Set(store.NewKey(tableSenderKey), key)
@@ -201,15 +229,17 @@ func (s *Service) SetNotice(ctx context.Context, next *api.ShutdownNotice) error
 			return err
 		}
 		announcedAt := s.options.Clock.Now().UTC().Truncate(time.Second)
-		if !isSameNotice(state.Notice, next) {
-			s.save(tx, State{Notice: next, IsMailing: true})
-		} else if next != nil && !state.Notice.AnnouncedAt.IsZero() {
+		isSame := isSameNotice(state.Notice, next)
+		if !isSame || next != nil && next.Message != state.Notice.Message {
+			s.startMailing(tx, next, false)
+		}
+		if isSame && next != nil && !state.Notice.AnnouncedAt.IsZero() {
 			announcedAt = state.Notice.AnnouncedAt
 		}
 		if next != nil {
 			next.AnnouncedAt = announcedAt
 		}
-		saveDistribution(tx, next)
+		saveDetails(tx, next)
 		return nil
 	})
 }
@@ -223,27 +253,40 @@ func isSameNotice(first, second *api.ShutdownNotice) bool {
 
 func (s *Service) mailNextPage(tx *store.Tx) error {
 	state, err := Load(tx)
-	if err != nil || !state.IsMailing {
+	latest, mailingErr := loadMailing(tx)
+	if err := errors.Join(err, mailingErr); err != nil {
 		return err
+	} else if !state.IsMailing {
+		return s.scheduleReminder(tx, state)
 	}
 	domain := s.options.Accounts.Domain()
 	var recipients []address.Address
 	visitedCount := 0
 	err = s.options.Accounts.Scan(tx, state.mailedThrough, func(holder account.Account) (bool, error) {
-		if holder.IsReceiving() {
+		var status mailbox.Status
+		var err error
+		if latest.isReminder && holder.IsReceiving() {
+			status, err = s.options.Mailboxes.GetStatus(tx, holder.Address)
+		}
+		if holder.IsReceiving() && !status.IsRemoved {
 			recipients = append(recipients, holder.Address)
-		} else if holder.State != account.Deleted {
+		} else if holder.State != account.Deleted && !latest.isReminder {
 			tx.Set(buildUnnotifiedKey(holder.Address), nil)
 		}
 		state.mailedThrough = holder.Address
 		visitedCount++
-		return visitedCount < maxPageAccounts, nil
+		return visitedCount < maxPageAccounts, err
 	})
 	if err != nil {
 		return err
 	}
 	state.IsMailing = visitedCount == maxPageAccounts
 	text, subscriberCount := notice.FormatText(domain, state.Notice), 0
+	cleartext := notice.Format(domain, state.Notice, s.options.Clock.Now())
+	if latest.isReminder {
+		text = notice.FormatReminder(domain, state.Notice)
+		cleartext = notice.FormatMail(domain, state.Notice, s.options.Clock.Now(), text)
+	}
 	for index, owner := range recipients {
 		tx.Delete(buildUnnotifiedKey(owner))
 		isSubscriber, err := s.mailSubscriber(tx, owner, text)
@@ -260,7 +303,7 @@ func (s *Service) mailNextPage(tx *store.Tx) error {
 	}
 	s.save(tx, state)
 	tx.OnCommit(func() { crashpoint.Reach("relay.shutdown.after-page") })
-	return s.enqueueMail(tx, notice.Format(domain, state.Notice, s.options.Clock.Now()), recipients...)
+	return errors.Join(s.enqueueMail(tx, cleartext, recipients...), s.scheduleReminder(tx, state))
 }
 
 func (s *Service) mailSubscriber(tx *store.Tx, owner address.Address, text string) (isSubscriber bool, err error) {

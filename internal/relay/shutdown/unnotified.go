@@ -14,7 +14,7 @@ import (
 // mail, or did not exist. It gets the current notice once it does.
 
 func buildUnnotifiedKey(owner address.Address) store.Key {
-	return store.NewKey(tableUnnotified).AppendString(owner.Local())
+	return buildOwnerKey(tableUnnotified, owner)
 }
 
 // handleNewAccount is the accounts' creation hook.
@@ -35,8 +35,9 @@ func (s *Service) mailLateNotice(tx *store.Tx, owner address.Address) error {
 	state, stateErr := Load(tx)
 	holder, _, accountErr := s.options.Accounts.Get(tx, owner)
 	_, isUnnotified, err := tx.Get(buildUnnotifiedKey(owner))
-	isAheadOfMailing := state.IsMailing && string(buildUnnotifiedKey(owner)) > string(buildUnnotifiedKey(state.mailedThrough))
-	if err := errors.Join(stateErr, accountErr, err); err != nil || !isUnnotified || !holder.IsReceiving() || isAheadOfMailing {
+	latest, mailingErr := loadMailing(tx)
+	isAheadOfMailing := state.IsMailing && !latest.isReminder && string(buildUnnotifiedKey(owner)) > string(buildUnnotifiedKey(state.mailedThrough))
+	if err := errors.Join(stateErr, accountErr, mailingErr, err); err != nil || !isUnnotified || !holder.IsReceiving() || isAheadOfMailing {
 		return err
 	}
 	tx.Delete(buildUnnotifiedKey(owner))

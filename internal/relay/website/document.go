@@ -7,9 +7,7 @@ import (
 	"html/template"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
-	"unicode/utf8"
 
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/textfile"
@@ -33,14 +31,14 @@ func buildDocumentKey(name string) store.Key { return store.NewKey(tableDocument
 // SetDocument publishes plain text as the page "contact" or "privacy". Empty
 // text removes the page.
 func SetDocument(ctx context.Context, database *store.Store, name string, content []byte) error {
-	text := strings.TrimSpace(strings.ReplaceAll(string(textfile.Decode(content)), "\r\n", "\n"))
+	text, err := textfile.Normalize(content)
 	switch {
 	case !slices.ContainsFunc(documents, func(known document) bool { return known.Name == name }):
 		return fmt.Errorf("the page is %q, expected contact or privacy", name)
 	case len(text) > maxDocumentBytes:
 		return fmt.Errorf("the page has %d bytes, expected at most %d", len(text), maxDocumentBytes)
-	case !utf8.ValidString(text) || strings.ContainsRune(text, 0):
-		return fmt.Errorf("the %s page is not UTF-8 text; save it in that encoding", name)
+	case err != nil:
+		return fmt.Errorf("%s page: %w", name, err)
 	}
 	return database.Update(ctx, func(tx *store.Tx) error {
 		if text == "" {
