@@ -47,7 +47,7 @@ func runFixture(t *testing.T, partners []string, test func(*fixture)) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer database.Close()
+		defer func() { _ = database.Close() }()
 		f := &fixture{t: t, store: database, clock: clock.System(), infos: map[string]api.Info{}, probed: map[string]int{}}
 		f.setRelay(api.Info{Domain: subjectDomain})
 		f.setRelay(api.Info{Domain: referenceDomain})
