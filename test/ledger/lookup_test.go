@@ -43,6 +43,10 @@ func TestPendingContactsCauseNoLookupsUntilTheyMove(t *testing.T) {
 		if latency := r.waitForMove("alice", "carol", "three"); latency > 65*time.Second {
 			t.Errorf("the move was found after %v, expected at most 65s", latency)
 		}
+		r.runSteps("move bob four stay=0s")
+		if latency := r.waitForMove("alice", "bob", "four"); latency < 3*time.Minute || latency > 5*time.Minute {
+			t.Errorf("the next move was found after %v, expected it to wait 4m for further ones", latency)
+		}
 	})
 }
 

@@ -13,8 +13,8 @@ import (
 )
 
 // changeInterval spaces the lookups of changed records for which no chat waits. The updates for the
-// contacts that they find then share an upload.
-const changeInterval = time.Minute
+// contacts that they find then share an upload, which costs far more than a lookup; see journal/watched-lookups.md.
+const changeInterval = 4 * time.Minute
 
 // Watcher makes the lookups of a running device. The user's relay watches their results, so a lookup is
 // repeated only after a notification, or with backoff while it has no watch. It is not safe for concurrent use.
@@ -27,7 +27,7 @@ type Watcher struct {
 	watches map[profile.Fingerprint]watch
 	// ownVersion is that of the user's list. A change may have left the relay that has the watches.
 	ownVersion uint32
-	// changesReadAt is the time of the last lookup of all changed records.
+	// changesReadAt is the time of the last lookup of all changed records, or of the first lookup while nothing was watched.
 	changesReadAt time.Time
 }
 
@@ -123,6 +123,9 @@ func (w *Watcher) listWatched() map[profile.Fingerprint]bool {
 
 // addChanged returns due, which is sorted, with the contacts whose changed records are due.
 func (w *Watcher) addChanged(due []profile.Fingerprint, causes lookupCauses, now time.Time) []profile.Fingerprint {
+	if w != nil && len(w.watches) == 0 {
+		w.changesReadAt = now
+	}
 	if w.getNextChangeTime().IsZero() {
 		return due
 	}

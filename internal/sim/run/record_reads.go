@@ -14,7 +14,7 @@ const recordReadsInterval = 15 * time.Second
 func (r *runner) sampleRecordReads(ctx context.Context, course *timeline.Timeline) (reads timeline.Series) {
 	countReads := func() int64 { return r.relays.CountOperations(ctx)["record_reads"] }
 	interval := course.GetInterval()
-	step := interval * max(1, time.Duration(float64(recordReadsInterval)*r.clock.Scale())/interval)
+	step := max(interval, time.Duration(float64(recordReadsInterval)*r.clock.Scale()).Truncate(interval))
 	previous, first := countReads(), 0
 	for due := step; r.clock.WaitUntil(ctx, r.start.Add(due), nil) == nil; {
 		total, elapsed := countReads(), r.clock.Now().Sub(r.start).Round(interval)
