@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/record"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -22,6 +24,22 @@ func (w *workload) waitForAnswer(sender api.Credentials, recipient address.Addre
 		}
 		return err
 	})
+}
+
+// checkLookup writes a record on host through the relay of login, and looks it up there.
+func (w *workload) checkLookup(login api.Credentials, host string, sequence uint64) {
+	signer := record.NewSigner([32]byte{1})
+	sealed, sealErr := signer.Seal([32]byte{}, sequence, nil)
+	for _, operation := range []api.RecordOperation{{Write: &sealed}, {IsLookup: true, Watch: true}} {
+		operation.Relay, operation.Key = host, signer.Key()
+		w.retry(func(ctx context.Context) error {
+			results, err := w.api.ExchangeRecords(ctx, login, []api.RecordOperation{operation})
+			if err == nil && (results[0].Error != nil || operation.IsLookup && (results[0].Record == nil || !results[0].Record.Equal(sealed))) {
+				err = fmt.Errorf("the result is %+v, expected the record with the sequence %d", results[0], sequence)
+			}
+			return errors.Join(sealErr, err)
+		})
+	}
 }
 
 // Both relays have marks and queued mail from the earlier release when each upgrades.
@@ -79,6 +97,7 @@ func TestRelaysOfTwoReleasesExchangeMailLikeStockRelays(t *testing.T) {
 		id := api.DeliveryID([]byte(rand.Text()))
 		submit(0, id)
 		load.waitForAnswer(logins[0], logins[1].Address, id, []api.DeliveryStatus{api.DeliveryHandedOver, api.DeliveryStored}[index])
+		load.checkLookup(logins[0], peerDomain, uint64(index+1))
 		exchangeMail()
 	}
 }
