@@ -141,7 +141,7 @@ func (input Input) decide(current address.Address) Decision {
 			outageDueAt, cause = date, CauseShutdown
 		}
 	}
-	if decision.IsFailing {
+	if decision.IsFailing && !input.State.AutoMove.IsOff {
 		decision.Observers = input.listObservers(current.Domain())
 	}
 	decision.AskAt = input.computeAskTime(relay, connection, len(decision.Observers) > 0)

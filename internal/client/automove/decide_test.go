@@ -180,6 +180,7 @@ func TestDecideSchedulesRequests(t *testing.T) {
 		"a lost connection":        {[]inputEdit{askedBefore(time.Hour), wasOnline}, restartTolerance},
 		"no observer has answered": {[]inputEdit{withSilence(day, nil)}, minAskInterval},
 		"there is no observer":     {[]inputEdit{withSilence(day, nil), withPartners("old.test")}, day},
+		"the setting is off":       {[]inputEdit{withSilence(day, nil), func(input *Input) { input.State.AutoMove.Set(false, 1) }}, day},
 		"no outage is reported":    {[]inputEdit{withSilence(time.Hour, &api.OutageReport{})}, time.Hour},
 		"an outage is reported":    {[]inputEdit{withSilence(time.Hour, &api.OutageReport{Duration: 1})}, day},
 	} {
