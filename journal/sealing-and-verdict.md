@@ -22,3 +22,19 @@ A tester (a model) found it wrong in both directions: safe 11 weeks before the a
 
 The date is a promise to the users who have not moved, so they block the verdict until then. If all have moved and their drains have ended, it promises nothing more, and the verdict can be safe earlier.
 Unfetched mail cannot stop counting at the date itself, because a user who connected 8 days earlier would lose confirmed chat without a warning. It stops a week later, which reuses the threshold of dormancy, and stays in the note.
+
+## Ending in a minimal relay
+
+**Problem.** The verdict told the operator to switch off. With the real core, a Delta Chat contact who was offline until then never reached a mover from the same relay, since the update was in the lost mailbox.
+With a minimal relay they reconnected, but that took a second directory, a changed service unit, and an operator who had read that far.
+
+| Option | Result |
+|---|---|
+| Advise it in the verdict | Kept, but a forgotten full relay deletes idle accounts, and with them the updates |
+| Minimize at the date | It cuts running drains, and users whom the operator still serves on purpose |
+| Run it from a subdirectory | Renewed certificates and edits of `relay.toml` would go to the wrong place |
+| Swap the store and the configuration, once the date has passed and the verdict is safe | Chosen. By the verdict's definition nothing is lost, and the original stays in `original/`. |
+
+The swap is three renames under the seal. The staged configuration file is written last and moved last, so its presence tells a restart whether to complete the swap or to discard it.
+
+**Limits.** Three nodes would have to agree to dissolve, so they still need the command. One user who stays active also postpones the end.
