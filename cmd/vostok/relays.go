@@ -58,9 +58,11 @@ func printRelays(w io.Writer, relays []client.ListedRelay) {
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", relay.Domain, source, capacity, closingDate)
 	}
-	table.Flush()
+	_ = table.Flush() // A failure of w has no remedy.
 	if slices.ContainsFunc(relays, func(relay client.ListedRelay) bool { return relay.Source == client.RelaySourcePublic }) {
 		fmt.Fprintln(w, "Anybody can enter the public list, and a relay sees whom you write to: choose an operator that you trust.")
+	} else {
+		fmt.Fprintln(w, "No further relay is known. Any Vostok or chatmail relay will do, such as that of a contact.")
 	}
 }
 

@@ -200,7 +200,7 @@ func (s *Session) startMove(ctx context.Context, arguments []string) error {
 	if len(relays) > 1 {
 		return errors.New("expected /move [RELAY] [--now]")
 	}
-	s.model.notice = "Moving…"
+	s.model.notice, s.model.relayChoices = "Moving…", ""
 	s.startTask(ctx, func() (notice string, err error) {
 		var result client.ChangeResult
 		if len(relays) == 0 {
@@ -210,7 +210,9 @@ func (s *Session) startMove(ctx context.Context, arguments []string) error {
 		}
 		switch {
 		case errors.Is(err, client.ErrNoSuggestion):
-			return "Not moved; name a relay with /move RELAY" + s.listOpenRelays(ctx) + ", because " + err.Error(), nil
+			choices := s.describeOpenRelays(ctx)
+			s.postUpdate(ctx, func(m *model) { m.relayChoices = choices })
+			return "Not moved; name a relay with /move RELAY, because " + err.Error(), nil
 		case err != nil:
 			return "Not moved: " + err.Error(), nil
 		case result.State == client.ChangeStateUnchanged:
@@ -221,8 +223,8 @@ func (s *Session) startMove(ctx context.Context, arguments []string) error {
 	return nil
 }
 
-// listOpenRelays returns the first relays of the public list that accept accounts, in parentheses, or "".
-func (s *Session) listOpenRelays(ctx context.Context) string {
+// describeOpenRelays names the first relays of the public list that accept accounts, or returns "".
+func (s *Session) describeOpenRelays(ctx context.Context) string {
 	const maxCount = 5
 	relays, _ := s.device.ListRelays(ctx) // The notice is complete without them.
 	var domains []string
@@ -234,5 +236,5 @@ func (s *Session) listOpenRelays(ctx context.Context) string {
 	if domains == nil {
 		return ""
 	}
-	return " (the public list, which anybody can enter, has " + strings.Join(domains, ", ") + ")"
+	return "The public list, which anybody can enter, has " + strings.Join(domains, ", ") + ". A relay sees whom you write to."
 }

@@ -56,6 +56,8 @@ type model struct {
 	helpOffset, helpPageSize int
 
 	shutdowns []client.ShutdownNotice
+	// relayChoices lists public relays after a /move that found no target, until the next /move.
+	relayChoices string
 	// plannedMoves describes the automatic moves to come. lastReplaced is the address of the last completed one.
 	plannedMoves []string
 	lastReplaced client.Address

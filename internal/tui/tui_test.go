@@ -177,7 +177,8 @@ func TestMoveShowsItsProgress(t *testing.T) {
 func TestShutdownNoticeIsShownUntilABareMove(t *testing.T) {
 	s := newTestTerminal(t, nil)
 	s.typeKeys("/move\r")
-	s.waitForScreen("name a relay with /move RELAY (the public list")
+	s.waitForScreen("name a relay with /move RELAY")
+	s.waitForScreen("which anybody can enter, has relay2.test")
 	date := s.relays.Clock().Now().Add(40 * 24 * time.Hour)
 	_, err := s.relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: date, SuggestedRelays: []string{"relay2.test"}})
 	requireNoError(t, err)

@@ -87,6 +87,9 @@ func (m *model) listWarnings() (warnings []string) {
 	if slices.ContainsFunc(m.status.Relays, func(relay client.RelayStatus) bool { return relay.Problem != "" }) {
 		warnings = append(warnings, "Type /move to replace the address on the unreachable relay.")
 	}
+	if m.relayChoices != "" {
+		warnings = append(warnings, m.relayChoices)
+	}
 	for _, shutdown := range m.shutdowns {
 		if shutdown.Message != "" {
 			warnings = append(warnings, "The operator of "+shutdown.Relay+" writes: "+strings.Join(strings.Fields(shutdown.Message), " "))

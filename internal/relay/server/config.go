@@ -214,7 +214,10 @@ func (c *Config) validate() error {
 	if err != nil {
 		return fmt.Errorf("domain: %w", err)
 	}
-	c.Domain = domain
+	// Earlier releases accepted an IPv4 address without brackets, and their accounts have that domain.
+	if address.BracketIP(c.Domain) == c.Domain {
+		c.Domain = domain
+	}
 	if c.PartnerRelays, err = parsePartners(c.Domain, c.PartnerRelays); err != nil {
 		return fmt.Errorf("partner_relays: %w", err)
 	}
