@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -50,7 +51,8 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 	signUps := []signUp{{info, isStock, c.Clock.Now()}}
 	if partners := listPartners(domain, info); len(partners) > 0 && !options.SingleAddress {
 		if second, err := c.createSecondAddress(ctx, partners); err != nil {
-			c.Logger.Warn("no partner relay has created a second address", "error", err)
+			c.Logger.Warn("you have one address for now, and 'vostok address add RELAY' adds a second; no partner relay has created one",
+				"error", strings.ReplaceAll(err.Error(), "\n", "; "))
 		} else {
 			signUps = append(signUps, second)
 		}
