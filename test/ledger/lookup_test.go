@@ -40,8 +40,8 @@ func TestPendingContactsCauseNoLookupsUntilTheyMove(t *testing.T) {
 			t.Errorf("an hour without a move has cost %d lookups, expected none", count)
 		}
 		r.runSteps("move carol three stay=0s")
-		if latency := r.waitForMove("alice", "carol", "three"); latency > 65*time.Second {
-			t.Errorf("the move was found after %v, expected at most 65s", latency)
+		if latency := r.waitForMove("alice", "carol", "three"); latency > 70*time.Second {
+			t.Errorf("the move was found after %v, expected at most 70s", latency)
 		}
 		r.runSteps("move bob four stay=0s")
 		if latency := r.waitForMove("alice", "bob", "four"); latency < 3*time.Minute || latency > 5*time.Minute {

@@ -74,3 +74,8 @@ func (l Lookups) Plan(causes map[cert.Fingerprint]int64, watched map[cert.Finger
 func (l Lookups) Record(contact cert.Fingerprint, cause int64, now time.Time) {
 	l[contact] = Lookup{Cause: cause, LastAt: now, Count: l[contact].Count + 1}
 }
+
+// RecordNotified notes a lookup that a notification has caused. It does not lengthen the backoff.
+func (l Lookups) RecordNotified(contact cert.Fingerprint, now time.Time) {
+	l[contact] = Lookup{Cause: l[contact].Cause, LastAt: now, Count: l[contact].Count}
+}

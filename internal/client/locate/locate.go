@@ -64,8 +64,9 @@ func (s *Service) reconcile(ctx context.Context, watcher *Watcher) (next time.Ti
 		return time.Time{}, err
 	}
 	storedCount, start := len(lookups), s.Clock.Now()
-	due, next := lookups.Plan(causes.numbers, watcher.listWatched(), watcher == nil, start)
-	if due = watcher.addChanged(due, causes, start); len(due) == 0 && len(lookups) == storedCount {
+	planned, next := lookups.Plan(causes.numbers, watcher.listWatched(), watcher == nil, start)
+	due := watcher.addChanged(slices.Clone(planned), causes, start)
+	if len(due) == 0 && len(lookups) == storedCount {
 		return clock.Earliest(next, watcher.getNextChangeTime()), nil
 	}
 	unresolved, err := s.lookUpContacts(ctx, due, lookupOptions{isThorough: true, needsWatch: watcher != nil})
@@ -74,7 +75,11 @@ func (s *Service) reconcile(ctx context.Context, watcher *Watcher) (next time.Ti
 	}
 	watcher.recordLookups(due, unresolved)
 	for _, contact := range due {
-		lookups.Record(contact, causes.numbers[contact], start)
+		if _, isPlanned := slices.BinarySearch(planned, contact); isPlanned {
+			lookups.Record(contact, causes.numbers[contact], start)
+		} else {
+			lookups.RecordNotified(contact, start)
+		}
 	}
 	_, next = lookups.Plan(causes.numbers, watcher.listWatched(), false, start)
 	return clock.Earliest(next, watcher.getNextChangeTime()), s.Store.Update(ctx, func(tx *store.Tx) error { return profile.SaveJSONState(tx, stateName, lookups) })

@@ -87,7 +87,7 @@ type proxyResponse struct {
 }
 
 // Exchange returns one result per operation, or an error if no relay of a works.
-// The next relay is asked too when one is slow, so the operations must be safe to repeat.
+// The next relay is asked too when one is slow or reaches few record relays, so the operations must be safe to repeat.
 func (p *RecordProxy) Exchange(ctx context.Context, a *announce.Account, operations []api.RecordOperation) ([]api.RecordResult, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var requests sync.WaitGroup
@@ -97,9 +97,9 @@ func (p *RecordProxy) Exchange(ctx context.Context, a *announce.Account, operati
 	waiting := p.listCandidates(a)
 	responses := make(chan proxyResponse, len(waiting))
 	var partial []api.RecordResult
-	for runningCount := 0; runningCount > 0 || len(waiting) > 0 && partial == nil; {
+	for runningCount := 0; runningCount > 0 || len(waiting) > 0; {
 		var hedge <-chan time.Time
-		if len(waiting) > 0 && partial == nil {
+		if len(waiting) > 0 {
 			login := waiting[0].Credentials
 			waiting, runningCount = waiting[1:], runningCount+1
 			requests.Go(func() { responses <- p.sendOperations(ctx, login, operations) })
@@ -113,8 +113,8 @@ func (p *RecordProxy) Exchange(ctx context.Context, a *announce.Account, operati
 			case response.err != nil:
 				p.recordFailure(response)
 			case isMostlyUnavailable(response.results):
-				// This relay may be cut off, so a request that still runs may do better.
-				partial = response.results
+				// This relay may be cut off, so another may do better. A draining one is more likely to hang.
+				partial, waiting = response.results, slices.DeleteFunc(waiting, func(mailbox announce.Mailbox) bool { return mailbox.Draining })
 			default:
 				p.preferred = response.relay
 				return response.results, nil
