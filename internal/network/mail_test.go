@@ -27,6 +27,9 @@ func TestMailOnTheHTTPSPortNeedsAGreeting(t *testing.T) {
 			go func() {
 				defer relaySide.Close()
 				_, _ = io.WriteString(tls.Server(relaySide, &tls.Config{Certificates: web.TLS.Certificates, SessionTicketsDisabled: true}), greeting)
+				if greeting != "" {
+					_, _ = io.Copy(io.Discard, relaySide) // A pipe whose peer has closed takes no deadline.
+				}
 			}()
 			return deviceSide, nil
 		})
@@ -38,7 +41,7 @@ func TestMailOnTheHTTPSPortNeedsAGreeting(t *testing.T) {
 			continue
 		}
 		requireNoError(t, err)
-		if received, _ := io.ReadAll(connection); string(received) != greeting {
+		if received, _ := io.ReadAll(io.LimitReader(connection, int64(len(greeting)))); string(received) != greeting {
 			t.Errorf("the connection yields %q, expected %q", received, greeting)
 		}
 		connection.Close()
