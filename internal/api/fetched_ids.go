@@ -34,8 +34,8 @@ const (
 // Week is the unit of time of a fetched index.
 const Week = 7 * 24 * time.Hour
 
-// FetchedIndexWeeks is the greatest age that a fetched index keeps.
-const FetchedIndexWeeks = 26
+// FetchedIndexWeeks is the greatest age that a fetched index keeps. It covers the 3 years for which a sender's devices may be off.
+const FetchedIndexWeeks = 157
 
 // FetchedWeek is IDs that all devices of an account had fetched in one week.
 type FetchedWeek struct {

@@ -1,9 +1,14 @@
 package api
 
-// MaxLineageLength is the number of epochs that a relay remembers.
-const MaxLineageLength = 64
+import "slices"
 
-// Epoch is a random, non-zero number that a relay selects at each start and each change of leader.
+// MaxEpochCount is the number of epochs that a relay remembers. A Lineage also has its origin.
+const MaxEpochCount, MaxLineageLength = 64, MaxEpochCount + 1
+
+// originEpoch marks the element with the origin. No relay selects it, because it is even.
+const originEpoch Epoch = 1 << 63
+
+// Epoch is a random, odd number that a relay selects at each start and each change of leader.
 type Epoch uint64
 
 // Position is a point in the commit history of one relay. The zero value is in no Lineage.
@@ -14,7 +19,8 @@ type Position struct {
 }
 
 // Lineage is the commit history that a relay's store contains, newest epoch first. The first
-// element is the running epoch. Each other one is the last position of its epoch that the store has.
+// element is the running epoch. Each other one is the last position of its epoch that the store has,
+// except that the origin follows them.
 type Lineage []Position
 
 // GetEpoch returns the running epoch, or 0 for an empty lineage.
@@ -34,4 +40,21 @@ func (l Lineage) Contains(position Position) bool {
 		}
 	}
 	return false
+}
+
+// GetOrigin returns the Unix time of the store's creation or last known loss, or 0 if that is unknown. It
+// stands in for a position only for mail that has no delivery ID, and so no receipt.
+func (l Lineage) GetOrigin() uint64 {
+	if len(l) == 0 || l[len(l)-1].Epoch != originEpoch {
+		return 0
+	}
+	return l[len(l)-1].Sequence
+}
+
+// WithOrigin returns l with an origin of at least origin. It does not modify l.
+func (l Lineage) WithOrigin(origin uint64) Lineage {
+	if origin <= l.GetOrigin() {
+		return l
+	}
+	return append(slices.DeleteFunc(slices.Clone(l), func(end Position) bool { return end.Epoch == originEpoch }), Position{originEpoch, origin})
 }

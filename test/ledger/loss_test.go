@@ -3,8 +3,6 @@ package ledger_test
 import (
 	"testing"
 
-	"example.org/vostok/client"
-	"example.org/vostok/internal/knownissue"
 )
 
 const (
@@ -114,13 +112,10 @@ func TestSiblingNoticesTheLossOfAMessageThatWasWrittenOffline(t *testing.T) {
 	})
 }
 
-// The relay's lineage stays the same, so the receipt is valid until its recheck.
-func TestKnownIssueDamagedChatIsSentAgainOnlyAtTheRecheck(t *testing.T) {
+func TestDamagedChatIsSentAgainOnceItsRelayFindsTheDamage(t *testing.T) {
 	simulate(t, offlineRecipient, func(r *run) {
-		r.runSteps("send alice bob", "1m", "damage two", "1m", "sync bob", "1h")
-		count := countEvents[client.MessageSubmitted](r, "alice.0")
-		knownissue.ExpectFailure(t, count == 2, "alice.0 has made %d submissions within an hour, expected 2", count)
-		r.runSteps("jump 16d", "30m", "sync bob")
+		r.runSteps("send alice bob", "1m", "damage two", "1m", "sync bob", "20m", "sync bob")
+		r.checkSubmissionCount("alice.0", 2)
 		r.checkReceivedCount("bob", 1)
 	})
 }

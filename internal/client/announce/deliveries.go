@@ -23,6 +23,7 @@ const impliedAddress address.Address = "="
 // it, so each takes five bytes.
 type receipt struct {
 	Position     api.Position `json:"position,omitzero"`
+	SentAt       int64        `json:"sent_at,omitempty"`
 	CheckedAt    int64        `json:"checked_at"`
 	RecheckCount int          `json:"recheck_count,omitempty"`
 }
@@ -46,7 +47,7 @@ func (d Deliveries) MarshalJSON() ([]byte, error) {
 			encoded.Others[tag] = delivery
 			continue
 		}
-		shared := receipt{delivery.Receipt.Position, delivery.CheckedAt.Unix(), delivery.RecheckCount}
+		shared := receipt{delivery.Receipt.Position, delivery.Receipt.SentAt, delivery.CheckedAt.Unix(), delivery.RecheckCount}
 		index, found := groupIndexes[shared]
 		if !found {
 			index, encoded.Receipts = len(encoded.Receipts), append(encoded.Receipts, receiptGroup{receipt: shared})
@@ -65,7 +66,7 @@ func (d *Deliveries) UnmarshalJSON(data []byte) error {
 	for _, group := range encoded.Receipts {
 		for _, tag := range group.Tags {
 			(*d)[tag] = ledger.Delivery{
-				State: ledger.StateDelivered, Receipt: ledger.Receipt{Address: impliedAddress, Position: group.Position},
+				State: ledger.StateDelivered, Receipt: ledger.Receipt{Address: impliedAddress, Position: group.Position, SentAt: group.SentAt},
 				CheckedAt: time.Unix(group.CheckedAt, 0), RecheckCount: group.RecheckCount,
 			}
 		}

@@ -41,8 +41,6 @@ type Evidence struct {
 	Closed     release.TagSet `json:"closed,omitempty"`
 	// LacksIDs is like account.Release.LacksIDs.
 	LacksIDs bool `json:"lacks_ids,omitempty"`
-	// HandoverPositions has, by domain, a position that follows the deliveries without IDs.
-	HandoverPositions map[string]api.Position `json:"handover_positions,omitempty"`
 	// DownSince has the first observation of the outage of each receipt's relay.
 	DownSince map[string]time.Time `json:"down_since,omitempty"`
 	// Bounces is from the caller; see IndexBounces.
@@ -170,13 +168,8 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 	default:
 		status := *listed
 		e.Delivered, e.Offered = e.Delivered.Union(status.Delivered), e.Offered.Union(status.Held)
-		if e.LacksIDs = e.LacksIDs || !status.HasIDs; status.HasIDs && len(status.Receipts) > 0 {
-			e.receipts = append(e.receipts, holderReceipts{status.Delivered.Subtract(status.Adopted), status.Receipts})
-		}
-		for domain, position := range status.Receipts {
-			if !status.HasIDs {
-				e.recordHandoverPosition(domain, position)
-			}
+		if e.LacksIDs = e.LacksIDs || !status.HasIDs; len(status.Receipts) > 0 {
+			e.receipts = append(e.receipts, holderReceipts{status.Delivered.Subtract(status.Adopted), status.Receipts, !status.HasIDs})
 		}
 		status.Delivered, status.Adopted, status.Receipts = nil, nil, nil
 		if !e.IsConfirmed && isDue(e.HoldEnd, now) && status.ReleaseIn > 0 {

@@ -2,10 +2,10 @@ package announce
 
 import (
 	"testing"
+	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
-	"example.org/vostok/internal/knownissue"
 )
 
 func TestUpdateWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
@@ -24,12 +24,12 @@ func TestUpdateWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
 			m := newTrackedMove(t, 2)
 			m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
 			if test.holderSequence > 0 {
-				status := api.UploadStatus{Version: m.evidence.Version, Receipts: map[string]api.Position{"relay0.test": {Epoch: 1, Sequence: test.holderSequence}}}
+				status := api.UploadStatus{Version: m.evidence.Version, Delivered: m.evidence.Delivered, Receipts: map[string]api.Position{"relay0.test": {Epoch: 1, Sequence: test.holderSequence}}}
 				m.evidence.ApplyAnswer(Answer{Mailbox: m.account.ListMailboxes()[0], Uploads: []api.UploadStatus{status}}, m.input.Now)
 			}
 			m.runPass(t, nil)
 
-			m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: test.lineage}
+			m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: m.input.Domains["relay0.test"].FollowLineage(test.lineage)}
 			_, questions, _ := m.runPass(t, nil)
 			assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
 			if pending := assessment.ListPendingTags(); len(questions) != test.pendingCount || len(pending) != test.pendingCount {
@@ -40,11 +40,14 @@ func TestUpdateWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
 }
 
 // The first lineage that an upgraded device reads begins after the loss.
-func TestKnownIssueRestoreBeforeTheUpgradeLosesAnUpdate(t *testing.T) {
-	m := newTrackedMove(t, 2)
-	m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
-	m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 2}}}
-	_, questions, _ := m.runPass(t, nil)
-	assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
-	knownissue.ExpectFailure(t, len(assessment.ListPendingTags()) > 0, "the contact counts as reached")
+func TestUpdateThatWasLostBeforeTheUpgradeIsSentAgain(t *testing.T) {
+	for originOffset, expectedCount := range map[time.Duration]int{-time.Minute: 0, time.Hour: 1} {
+		m := newTrackedMove(t, 2)
+		m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
+		m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 2}}.WithOrigin(uint64(firstMoveAt.Add(originOffset).Unix()))}
+		_, questions, _ := m.runPass(t, nil)
+		if assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent)); len(assessment.ListPendingTags()) != expectedCount {
+			t.Errorf("origin %v after the change: %d pending tags, expected %d", originOffset, len(assessment.ListPendingTags()), expectedCount)
+		}
+	}
 }

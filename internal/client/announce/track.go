@@ -2,7 +2,6 @@ package announce
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +29,7 @@ const maxGuessedQuestions = 1024
 type holderReceipts struct {
 	delivered release.TagSet
 	positions map[string]api.Position
+	lacksIDs  bool
 }
 
 // tracker is one call of Track.
@@ -40,8 +40,6 @@ type tracker struct {
 	// closed includes what the siblings have closed, and downSince becomes Evidence.DownSince.
 	closed    release.TagSet
 	downSince map[string]time.Time
-	// nextHandoverPositions replaces the lost ones of Evidence.HandoverPositions once all contacts are decided.
-	nextHandoverPositions map[string]api.Position
 }
 
 // Track sets the counters of book, and applies the decision table to each contact who has got the
@@ -51,7 +49,7 @@ func (e *Evidence) Track(a *Account, book *Book, input ledger.Input, answers map
 	e.LacksIDs = e.LacksIDs || shared.LacksIDs || !a.State.GetLastListChange().HasDeliveryIDs
 	book.setCounters(e)
 	isTracked := !e.HasOnlyStockRelays(a)
-	t := tracker{e, a, input, e.Closed.Union(shared.Closed), map[string]time.Time{}, map[string]api.Position{}}
+	t := tracker{e, a, input, e.Closed.Union(shared.Closed), map[string]time.Time{}}
 	t.input.IsUpdate = true
 	deliveries := make(Deliveries, len(e.Deliveries))
 	var closed, absent []release.Tag
@@ -81,7 +79,6 @@ func (e *Evidence) Track(a *Account, book *Book, input ledger.Input, answers map
 		return
 	}
 	e.Deliveries, e.DownSince, e.Closed = deliveries, t.downSince, e.Closed.Union(release.NewTagSet(closed))
-	maps.Copy(e.HandoverPositions, t.nextHandoverPositions)
 	if len(absent) > 0 {
 		e.Absent = e.Absent.Union(release.NewTagSet(absent))
 		book.setCounters(e)
@@ -151,11 +148,10 @@ func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger
 		return closed, true
 	}
 	for _, target := range contact.all {
-		if bounce, found := t.findBounce(target); found && delivery.Receipt == (ledger.Receipt{Address: target.Address}) {
+		if bounce, found := t.findBounce(target); found && delivery.Receipt.IsHandover() && delivery.Receipt.Address == target.Address {
 			delivery.RecordReport(bounce, t.input.Now)
 		}
 	}
-	t.checkHandover(&delivery)
 	input := t.input
 	input.Answers, input.Addresses = answers, make([]ledger.ListedAddress, len(contact.current))
 	for index, target := range contact.current {
@@ -219,14 +215,21 @@ func (t *tracker) applyConfirmations(contact *taggedContact, delivery *ledger.De
 
 // findReceipt returns a handover for a delivery that no query can find.
 func (t *tracker) findReceipt(contact *taggedContact, target Target) (ledger.Receipt, bool) {
-	domain := t.input.Domains[target.Address.Domain()]
+	receipt, domain := ledger.Receipt{Address: target.Address}, t.input.Domains[target.Address.Domain()]
+	sentAt := t.account.State.GetLatestListTime().Unix()
 	for _, holder := range t.receipts {
 		if position, found := holder.positions[target.Address.Domain()]; found && holder.delivered.Contains(target.getDeliveryTag()) {
-			return ledger.Receipt{Address: target.Address, Position: position}, true
+			if receipt.Position = position; holder.lacksIDs && !target.isRepeat() {
+				receipt.SentAt = sentAt
+			}
+			return receipt, true
 		}
 	}
+	if t.LacksIDs && !target.isRepeat() {
+		receipt.SentAt = sentAt
+	}
 	isStock := t.lacksQueries(target) && len(domain.Lineage) == 0 && !contact.readNotations().IsFlagged(target.Address)
-	return ledger.Receipt{Address: target.Address}, t.isDelivered(target) && (isStock || t.LacksIDs && !target.isRepeat())
+	return receipt, t.isDelivered(target) && (isStock || receipt.SentAt != 0)
 }
 
 // awaitRestart reports whether the relay of the receipt is down, and may only be restarting. That of a former

@@ -311,7 +311,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 		targets = slices.DeleteFunc(targets, func(to profile.Address) bool { return slices.Contains(omitted, to) })
 		delivery := ledger.AdoptSubmission(targets, row.From, c.Clock.Now())
 		if received.Headers[HeaderDeliveryIDs] == "" && len(targets) > 0 {
-			delivery.RecordHandover(targets[0], c.Clock.Now()) // No relay can be asked about it.
+			delivery.RecordReceipt(ledger.Receipt{Address: targets[0], SentAt: max(row.SentAt.Unix(), 1)}, c.Clock.Now())
 		}
 		err = cmp.Or(err, tx.PutDelivery(store.Delivery{DeliveryKey: store.DeliveryKey{Message: row.ID, Contact: recipient}, Delivery: delivery}))
 	}

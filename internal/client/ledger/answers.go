@@ -51,7 +51,7 @@ func (d *decider) applyAnswers() {
 		d.scheduleQuery() // The failing relay may answer queries.
 	default:
 		// The user has only stock relays, so only a notification can void the receipt.
-		d.RecordHandover(d.Receipt.Address, now)
+		d.RecordReceipt(Receipt{Address: d.Receipt.Address, SentAt: d.Receipt.SentAt}, now)
 		d.decideHandover()
 	}
 }
@@ -94,7 +94,7 @@ func (d *decider) isAtStockRelay(target Target) bool {
 func (d *decider) findEvidence() (evidence Receipt) {
 	for _, listed := range d.input.Addresses {
 		for _, answer := range d.input.Answers[listed.Address] {
-			switch receipt := (Receipt{listed.Address, answer.Position}); {
+			switch receipt := (Receipt{Address: listed.Address, Position: answer.Position}); {
 			case answer.Status == api.DeliveryFetched, answer.Status == api.DeliveryStored && d.input.Domains.IsReceiptValid(receipt):
 				return receipt
 			case answer.Status == api.DeliveryStored && !receipt.IsHandover():

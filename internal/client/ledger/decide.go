@@ -109,7 +109,7 @@ func Decide(delivery Delivery, input Input) Decision {
 		d.decideCancellation()
 	case d.hasValidReceipt() && !d.isRecheckDue() && len(d.Resend.To) == 0:
 		d.waitForRecheck()
-	case d.Receipt.IsHandover() && d.isReachable(d.Receipt.Address) && (!d.AwaitsLink || d.getReceiptDomainState() != api.DomainUp):
+	case d.Receipt.IsHandover() && d.isReachable(d.Receipt.Address) && !input.Domains.mayHaveLost(d.Receipt) && (!d.AwaitsLink || d.getReceiptDomainState() != api.DomainUp):
 		d.decideHandover()
 	case input.Key == KeyMissing:
 		d.State, d.Reason = StatePending, "the recipient's key has not arrived"

@@ -70,10 +70,14 @@ type Delivery struct {
 type Receipt struct {
 	Address  address.Address `json:"address"`
 	Position api.Position    `json:"position,omitzero"`
+	// SentAt is set for mail that was sent without an ID, as by an earlier release. It is a Unix time before the arrival.
+	SentAt int64 `json:"sent_at,omitempty"`
 }
 
-// IsHandover reports whether the receipt is that of a server which answers no queries.
-func (r Receipt) IsHandover() bool { return r.Address != "" && r.Position == api.Position{} }
+// IsHandover reports whether no query can confirm the receipt.
+func (r Receipt) IsHandover() bool {
+	return r.Address != "" && (r.Position == api.Position{} || r.SentAt != 0)
+}
 
 // Resend is a submission that is due. Via is the preferred route.
 type Resend struct {
@@ -199,11 +203,6 @@ func (d *Delivery) RecordReceipt(receipt Receipt, now time.Time) {
 	for index := range d.Targets {
 		d.Targets[index].Problem, d.Targets[index].Refusal = ProblemNone, ""
 	}
-}
-
-// RecordHandover is RecordReceipt for a server that answers no queries.
-func (d *Delivery) RecordHandover(to address.Address, now time.Time) {
-	d.RecordReceipt(Receipt{Address: to}, now)
 }
 
 // RecordProblem notes that the last submission to the address to was refused for reason, or else that it is delayed.

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 )
@@ -12,6 +14,16 @@ type Domain struct {
 	Lineage api.Lineage
 }
 
+// FollowLineage returns the lineage to store once the domain has returned reported. If that lacks the stored
+// epoch, the relay has had a loss, whatever its origin and the clocks say.
+func (d Domain) FollowLineage(reported api.Lineage) api.Lineage {
+	origin := d.Lineage.GetOrigin()
+	if len(d.Lineage) > 0 && !reported.Contains(api.Position{Epoch: d.Lineage.GetEpoch()}) && !d.Lineage.Contains(api.Position{Epoch: reported.GetEpoch()}) {
+		origin = math.MaxInt64
+	}
+	return reported.WithOrigin(origin)
+}
+
 // Domains has the reports by domain. A domain without an entry has api.DomainUnknown.
 type Domains map[string]Domain
 
@@ -19,7 +31,14 @@ type Domains map[string]Domain
 // While it is unlinked, its last lineage decides.
 func (d Domains) IsReceiptValid(receipt Receipt) bool {
 	domain := d[receipt.Address.Domain()]
-	return (domain.State == api.DomainUp || domain.State == api.DomainUnlinked) && domain.Lineage.Contains(receipt.Position)
+	return (domain.State == api.DomainUp || domain.State == api.DomainUnlinked) && !receipt.IsHandover() && domain.Lineage.Contains(receipt.Position)
+}
+
+// mayHaveLost reports whether the relay of receipt has had a loss since it took mail without an ID.
+func (d Domains) mayHaveLost(receipt Receipt) bool {
+	domain := d[receipt.Address.Domain()]
+	return receipt.SentAt != 0 && domain.State == api.DomainUp &&
+		(uint64(receipt.SentAt) < domain.Lineage.GetOrigin() || receipt.Position.Epoch != 0 && !domain.Lineage.Contains(receipt.Position))
 }
 
 // IsFlagged reports whether only an answer of the relay of listed is evidence.

@@ -197,7 +197,7 @@ func mergeReports(routes []*route, known ledger.Domains) ledger.Domains {
 			// Of two lineages, the older one begins with an epoch of the other.
 			isOlder := merged.State == api.DomainUp && merged.Lineage.Contains(api.Position{Epoch: report.Lineage.GetEpoch()})
 			if merged.State = report.State; report.State == api.DomainUp && len(report.Lineage) > 0 && !isOlder {
-				merged.Lineage = report.Lineage[:min(len(report.Lineage), api.MaxLineageLength)]
+				merged.Lineage = previous.FollowLineage(report.Lineage[:min(len(report.Lineage), api.MaxLineageLength)])
 			}
 		}
 		if (merged.State != api.DomainUnknown || hasOnlyStock) && (merged.State != previous.State || !slices.Equal(merged.Lineage, previous.Lineage)) {

@@ -112,7 +112,7 @@ func convertAttempts(row releasedDelivery, attempts []releasedAttempt, lastUse t
 		case attempt.outcome == "delayed":
 			converted.RecordProblem(attempt.Address, false, attempt.reason)
 		case attempt.countsAsDelivered(row.Reason != "") && !slices.Contains(row.addresses, converted.Receipt.Address):
-			converted.Receipt, converted.CheckedAt = ledger.Receipt{Address: attempt.Address}, attempt.outcomeAt
+			converted.Receipt, converted.CheckedAt = ledger.Receipt{Address: attempt.Address, SentAt: max(attempt.SubmittedAt.Unix(), 1)}, attempt.outcomeAt
 		}
 	}
 	// A delivery with a reason is open whatever its age, because the relay that took it has died.

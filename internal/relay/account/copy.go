@@ -26,7 +26,7 @@ func formatCopyName(owner address.Address) string { return "account " + owner.Lo
 // a login looks a missing account up there. Call it before the first transaction.
 func (s *Service) KeepCopies(copies Copies, mayHaveLostAccounts func() bool) {
 	s.OnCreate(func(tx *store.Tx, created *Account) error {
-		if !s.isIssuedAddress(created.Address) {
+		if !s.IsIssuedAddress(created.Address) {
 			name, value := formatCopyName(created.Address), store.NewEncoder(copyVersion).PutUint(uint64(created.verifier.scheme)).
 				PutBytes(created.verifier.salt).PutBytes(created.verifier.digest).PutBytes(created.drainOrderKey).Bytes()
 			tx.OnCommit(func() { copies.Put(name, value) })

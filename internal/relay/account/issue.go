@@ -39,7 +39,8 @@ func (s *Service) formatIssuedPassword(owner address.Address, nonce string) stri
 	return nonce + s.computeMAC(passwordMACLength, "password", owner.String(), nonce)
 }
 
-func (s *Service) isIssuedAddress(owner address.Address) bool {
+// IsIssuedAddress reports whether the relay has chosen owner at a sign-up. That needs no store.
+func (s *Service) IsIssuedAddress(owner address.Address) bool {
 	local := owner.Local()
 	return len(local) > localNonceLength && owner == s.formatIssuedAddress(local[:localNonceLength])
 }
@@ -84,7 +85,7 @@ func (s *Service) admitCreation(ctx context.Context, owner address.Address, pass
 	switch {
 	case s.isIssuedPassword(owner, password):
 		return s.store.ViewLocal(ctx, s.checkUnknownAddress)
-	case s.isIssuedAddress(owner):
+	case s.IsIssuedAddress(owner):
 		s.gate.RecordWrongPassword(ctx)
 		return ErrWrongPassword
 	}

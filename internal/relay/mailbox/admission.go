@@ -38,7 +38,7 @@ func (s *Service) CheckRecipient(reader store.Reader, recipient address.Address)
 
 // checkAccount defers mail for an unknown address that the relay may have lost, and
 // that the next login creates again. That holds for chat after a restore, and always
-// for a slice, whose recipient has signed the address.
+// for an address that the relay has issued, and for a slice, whose recipient has signed the address.
 func (s *Service) checkAccount(reader store.Reader, recipient address.Address, isSlice bool) (account.Account, envelope.Result, error) {
 	if recipient == s.serviceAddress && recipient != "" {
 		return account.Account{}, newDeliveredResult(), nil
@@ -51,7 +51,7 @@ func (s *Service) checkAccount(reader store.Reader, recipient address.Address, i
 		return holder, newDeliveredResult(), nil
 	}
 	current, err := s.getEpoch(reader)
-	if !found && (isSlice || s.isRecovering(current)) && s.accounts.CheckNewAddress(recipient) == nil {
+	if !found && (isSlice || s.isRecovering(current) || s.accounts.IsIssuedAddress(recipient)) && s.accounts.CheckNewAddress(recipient) == nil {
 		return holder, envelope.NewResult(450, "4.1.1 no such mailbox until its next login"), err
 	}
 	return holder, envelope.NewResult(550, "5.1.1 no such mailbox"), err

@@ -110,7 +110,19 @@ func BeginEpochAfter(tx *store.Tx, lostSkip uint64) (uidSkip uint64, err error) 
 		current.recoveredAt, last.SavedAt = time.Now(), time.Now()
 	}
 	current.uidSkip = max(current.uidSkip, lostSkip) + minUIDSkip + uint64(uidSkipFactor*math.Sqrt(min(time.Since(last.SavedAt).Abs(), maxLostTime).Seconds()))
+	tx.ResetOrigin()
 	return current.uidSkip, current.saveWithNewID(tx)
+}
+
+// MigrateOrigin is the step to store format 5 that keeps what an earlier release has known of losses. It
+// precedes uptime.NewMigration. The relay then reports none, so senders repeat no mail that has no delivery ID.
+func MigrateOrigin(tx *store.Tx, _ []byte) (next []byte, _ error) {
+	current, epochErr := loadEpoch(tx)
+	hasLoss, err := uptime.HasLossGap(tx)
+	if current.uidSkip == 0 && current.validityOffset == 0 && !hasLoss {
+		tx.ClearOrigin()
+	}
+	return nil, errors.Join(epochErr, err)
 }
 
 // ContinueAbove is BeginEpochAfter, unless an epoch has already skipped far enough beyond lostSkip.

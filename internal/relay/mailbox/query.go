@@ -3,12 +3,16 @@ package mailbox
 import (
 	"context"
 	"errors"
+	"math"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/store"
 )
+
+// recentWeekCount is the part of the fetched index that a query reads first. Only a sender who was away for longer needs the rest.
+const recentWeekCount = 26
 
 // FindDeliveries returns the answer for each ID of each query, from one linearizable view. The
 // status is DeliveryFetched, DeliveryStored with its position, DeliveryWait for a mailbox that
@@ -82,19 +86,22 @@ func (s *Service) runLookup(reader store.Reader, l *lookup) error {
 		l.waitCause = api.CauseMailboxFull
 	}
 	absentCount, thisWeek := len(l.statuses), computeWeek(s.expiryClock.Now())
-	err = scanFetchedRows(reader, current, 0, func(_ []byte, week weekNumber, row fetchedRow) (bool, error) {
-		status := api.DeliveryStored
-		if week < thisWeek {
-			status = api.DeliveryFetched
-		}
-		absentCount -= l.matchRow(row, status)
-		return absentCount > 0, nil
-	})
-	if err != nil || absentCount == 0 {
+	matchWeeks := func(firstWeek, endWeek weekNumber) error {
+		return scanFetchedRows(reader, current, firstWeek, func(_ []byte, week weekNumber, row fetchedRow) (bool, error) {
+			status := api.DeliveryStored
+			if week < thisWeek {
+				status = api.DeliveryFetched
+			}
+			absentCount -= l.matchRow(row, status)
+			return absentCount > 0 && week < endWeek, nil
+		})
+	}
+	firstRecentWeek := thisWeek.subtract(recentWeekCount)
+	if err := matchWeeks(firstRecentWeek, math.MaxUint32); err != nil || absentCount == 0 {
 		return err
 	}
 	var ids []api.DeliveryID
-	return s.scanMessages(reader, current, 0, func(message *Message) (bool, error) {
+	err = s.scanMessages(reader, current, 0, func(message *Message) (bool, error) {
 		ids = message.appendDeliveryIDs(ids[:0])
 		for _, id := range ids {
 			if l.statuses[id] != api.DeliveryAbsent {
@@ -107,6 +114,10 @@ func (s *Service) runLookup(reader store.Reader, l *lookup) error {
 		}
 		return absentCount > 0, nil
 	})
+	if err != nil || absentCount == 0 {
+		return err
+	}
+	return matchWeeks(0, firstRecentWeek)
 }
 
 // matchRow gives status to the absent IDs that row has, and returns their number.

@@ -15,7 +15,8 @@ import (
 // of 256 random mailboxes, which is the most expensive way to ask.
 func BenchmarkFindDeliveries(b *testing.B) {
 	const mailboxCount, sliceCount, idsPerWeek, queryCount = 80_000, 20, 8, 256
-	const fetchedCount = api.FetchedIndexWeeks * idsPerWeek
+	const weekCount = 26
+	const fetchedCount = weekCount * idsPerWeek
 	relay := openBenchmarkRelay(b, mailboxCount)
 	requireElements(b, []error{relay.store.BeginEpoch(b.Context()), relay.mailboxes.Load(b.Context())}, nil, nil)
 	// A mailbox's IDs below fetchedCount are fetched, and the next sliceCount are stored.
@@ -28,7 +29,7 @@ func BenchmarkFindDeliveries(b *testing.B) {
 				messages[number] = newSlices(relay.owners[first:][:mailboxesPerTransaction]...)
 			}
 			for mailbox := first; mailbox < first+mailboxesPerTransaction; mailbox++ {
-				weeks := make([]api.FetchedWeek, api.FetchedIndexWeeks)
+				weeks := make([]api.FetchedWeek, weekCount)
 				for number := range fetchedCount {
 					week := &weeks[number/idsPerWeek]
 					week.Age, week.IDs = 1+number/idsPerWeek, append(week.IDs, getID(mailbox, number))

@@ -24,7 +24,7 @@ const (
 	// maxRecentGrowth is the number of deliveries after which the older of them are dropped early.
 	maxRecentGrowth = 1 << 16
 	// handoverLifetime is how long a handover is kept. Any other row lasts for receiptLifetime.
-	handoverLifetime = 26 * 7 * 24 * time.Hour
+	handoverLifetime = api.FetchedIndexWeeks * api.Week
 	// maxReasonBytes bounds the text that a destination can make the relay store.
 	maxReasonBytes = 200
 )

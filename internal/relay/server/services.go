@@ -119,6 +119,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		"uptime": func(ctx context.Context) error {
 			return uptime.Run(ctx, s.store, s.options.Clock, set.expiryClock, s.options.Logger)
 		},
+		"lineage":   s.store.RunLineage,
 		"witness":   s.newWitnessTask(set),
 		"retention": set.mailboxes.Run,
 		"queue":     set.queue.Run,

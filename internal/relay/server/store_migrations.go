@@ -3,6 +3,7 @@ package server
 import (
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/federation"
+	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
@@ -17,6 +18,7 @@ func listMigrations(_ string) []store.Migration {
 		queue.Migration(drain.AdoptForward),
 		drain.NewMigration(),
 		federation.NewMigration(),
+		{Format: 5, Name: "origin", Step: mailbox.MigrateOrigin},
 		uptime.NewMigration(),
 	}, queue.ListMigrations()...)
 }

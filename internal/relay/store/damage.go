@@ -44,8 +44,8 @@ func (d Damage) String() string {
 }
 
 type damageList struct {
-	// found wakes the repair, and rescan the scrubber.
-	found, rescan signal
+	// found wakes the repair, rescan the scrubber, and lost Store.RunLineage.
+	found, rescan, lost signal
 
 	mutex sync.Mutex
 	// blobs has true for a blob that no other node can repair.
@@ -74,8 +74,9 @@ func (l *damageList) removeBlobs(ids ...BlobID) {
 func (d *Disk) MarkIrreparable(id BlobID) {
 	d.damage.mutex.Lock()
 	defer d.damage.mutex.Unlock()
-	if _, isListed := d.damage.blobs[id]; isListed {
+	if isIrreparable, isListed := d.damage.blobs[id]; isListed && !isIrreparable {
 		d.damage.blobs[id] = true
+		d.damage.lost.notify()
 	}
 }
 
@@ -91,7 +92,9 @@ func (d *Disk) reportDamagedBlob(id BlobID, cause error) (isIrreparable bool) {
 		l.isIncomplete = true
 	} else if _, isListed := l.blobs[id]; !isListed {
 		l.blobs[id] = false
-		l.found.notify()
+		if l.found.notify(); d.mode != modeNode {
+			l.lost.notify()
+		}
 	}
 	return l.blobs[id] || d.mode != modeNode
 }

@@ -102,7 +102,7 @@ func openDisk(directory string, options Options, mode diskMode) (*Disk, error) {
 	d := &Disk{
 		directory: directory, mode: mode, options: options, memory: planMemory(options), logger: options.Logger, fs: newStoreFS(directory, options),
 		written: newSignal(), fileMutex: newDiskMutex(), writeMutex: newDiskMutex(),
-		damage: damageList{blobs: map[BlobID]bool{}, found: newSignal(), rescan: newSignal()},
+		damage: damageList{blobs: map[BlobID]bool{}, found: newSignal(), rescan: newSignal(), lost: newSignal()},
 	}
 	d.rowCache = newRowCache(d.memory.rowBytes)
 	d.space = &spaceMonitor{fs: d.fs, directory: directory}

@@ -4,18 +4,24 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"example.org/vostok/internal/api"
 )
 
-// Both rows are replicated and backed up with the data that they describe, so every copy of a
+// These rows are replicated and backed up with the data that they describe, so every copy of a
 // store names exactly the commits that it has.
 var (
 	// commitPositionKey has the position of the last commit that was made in an epoch.
 	commitPositionKey = NewKey(tableLineage).AppendByte(1)
 	// formerEpochsKey has the last position of each earlier epoch, newest first.
 	formerEpochsKey = NewKey(tableLineage).AppendByte(2)
+	// originKey has the result of api.Lineage.GetOrigin. If it is missing, the next epoch is the origin.
+	originKey = NewKey(tableLineage).AppendByte(3)
 )
+
+// minLineageDuration spaces the lineages that damage begins, each of which makes all senders query.
+const minLineageDuration = time.Minute
 
 const lineageRowVersion = 1
 
@@ -30,25 +36,52 @@ type history struct {
 //
 // If this Disk has given up damaged blobs since the last call, the earlier epochs are dropped,
 // which invalidates every position that was reported in them.
-func (s *Store) BeginEpoch(ctx context.Context) error {
+func (s *Store) BeginEpoch(ctx context.Context) error { return s.beginEpoch(ctx, false) }
+
+func (s *Store) beginEpoch(ctx context.Context, hasLostBlobs bool) error {
 	return s.Update(ctx, func(tx *Tx) error {
 		last, positionErr := ReadPosition(tx)
 		formerEpochs, _, epochsErr := readPositions(tx, formerEpochsKey)
 		_, hasAbandoned, abandonedErr := tx.Get(newAbandonmentKey)
-		if err := errors.Join(positionErr, epochsErr, abandonedErr); err != nil {
+		origin, originErr := GetUint(tx, originKey)
+		if err := errors.Join(positionErr, epochsErr, abandonedErr, originErr); err != nil {
 			return err
 		}
 		lineage := api.Lineage{{Epoch: api.Epoch(rand.Uint64() | 1)}}
-		if hasAbandoned {
+		if hasAbandoned || hasLostBlobs {
 			tx.Delete(newAbandonmentKey)
+			origin = 0
 		} else if last.Epoch != 0 {
-			lineage = append(append(lineage, last), formerEpochs[:min(len(formerEpochs), api.MaxLineageLength-2)]...)
+			lineage = append(append(lineage, last), formerEpochs[:min(len(formerEpochs), api.MaxEpochCount-2)]...)
+		}
+		if origin == 0 {
+			origin = uint64(max(s.disk.options.Clock.Now().Unix(), 0))
+			tx.SetUint(originKey, origin)
 		}
 		tx.Set(formerEpochsKey, encodePositions(lineage[1:]...))
-		s.nextHistory = history{lineage, lineage[0]}
+		s.nextHistory = history{lineage.WithOrigin(origin), lineage[0]}
 		return nil
 	})
 }
+
+// RunLineage begins a new lineage whenever a blob turns out to be beyond repair, so that its sender
+// queries for it again. It returns nil once ctx is done.
+func (s *Store) RunLineage(ctx context.Context) error {
+	timeSource, lost := s.disk.options.Clock, s.disk.damage.lost
+	for timeSource.WaitUntil(ctx, time.Time{}, lost) == nil {
+		if err := s.beginEpoch(ctx, true); err != nil {
+			lost.notify() // The next attempt may find room on the disk, or be that of the next leader.
+		}
+		_ = timeSource.Sleep(ctx, minLineageDuration) // The loop condition checks ctx.
+	}
+	return nil
+}
+
+// ResetOrigin records that the store may have lost commits, which makes the next epoch its origin.
+func (tx *Tx) ResetOrigin() { tx.Delete(originKey) }
+
+// ClearOrigin records that a store of an earlier format knows of no loss.
+func (tx *Tx) ClearOrigin() { tx.SetUint(originKey, 1) }
 
 // GetLineage returns the lineage without I/O, or nil before BeginEpoch. The Sequence of the
 // running epoch is 0. The caller must not modify it.

@@ -52,7 +52,7 @@ func TestLineageOfACopyContainsExactlyItsCommits(t *testing.T) {
 func TestLineageKeepsTheNewestEpochs(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
 	var positions []api.Position
-	for range api.MaxLineageLength + 3 {
+	for range api.MaxEpochCount + 3 {
 		requireNoError(t, s.BeginEpoch(t.Context()))
 		positions = append(positions, commitRow(t, s))
 	}

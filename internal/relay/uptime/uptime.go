@@ -67,6 +67,21 @@ func CopyReading(source store.Reader, tx *store.Tx) error {
 	return err
 }
 
+// HasLossGap reports whether store format 4 has recorded a restore, or a rollback that a sender has noticed.
+func HasLossGap(reader store.Reader) (hasLoss bool, _ error) {
+	value, found, err := reader.Get(store.NewKey(tableReading).AppendByte(1))
+	if err != nil || !found {
+		return false, err
+	}
+	row := store.NewDecoder(value, 1)
+	_, _, _ = row.ReadTime(), row.ReadTime(), row.ReadString() // Two clocks and the epoch.
+	for range row.ReadCount() {
+		_, _ = row.ReadTime(), row.ReadTime() // The start and the end.
+		hasLoss = row.ReadBool() || hasLoss
+	}
+	return hasLoss, row.Finish()
+}
+
 // NewMigration returns the step to store format 5, which deletes the rows of gaps and outages.
 func NewMigration() store.Migration {
 	table := store.NewKey(tableReading)

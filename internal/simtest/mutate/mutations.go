@@ -80,7 +80,7 @@ var mutations = []mutation{
 		{"client/ledger/answers.go", "d.hasStatus(api.DeliveryFetched)", "OLD || MUTANT && d.hasStatus(api.DeliveryStored)"},
 	}},
 	{"sibling-assumes-delivery", "drain", "mutation-sibling-resends", []edit{
-		{"client/outgoing/incoming.go", "!hasIDs &&", "(!hasIDs || MUTANT) &&"},
+		{"client/chat/receive.go", "delivery := ledger.AdoptSubmission(targets, row.From, c.Clock.Now())", "OLD\nif MUTANT && len(targets) > 0 { delivery.RecordReceipt(ledger.Receipt{Address: targets[0]}, c.Clock.Now()) }"},
 	}},
 	{"damage-notice-counts-as-fetched", "drain", "mutation-damaged-message", []edit{
 		{"relay/mailbox/content.go", "; !message.isLost", "OLD && !MUTANT"},
@@ -92,7 +92,7 @@ var mutations = []mutation{
 		{"client/ledger/answers.go", "d.RecheckCount+1, true", "OLD && !MUTANT"},
 	}},
 	{"epoch-survives-restart", "drain", "mutation-mailbox-rollback", []edit{
-		{"relay/store/lineage.go", "if hasAbandoned {", "if MUTANT && last.Epoch != 0 { lineage[0].Epoch = last.Epoch } else OLD"},
+		{"relay/store/lineage.go", "if hasAbandoned || hasLostBlobs {", "if MUTANT && last.Epoch != 0 { lineage[0].Epoch = last.Epoch } else OLD"},
 	}},
 	{"holder-reports-later-epoch", "reach", "mutation-update-rollback", []edit{
 		{"relay/holder/status.go", "mergeReceipts(status.Receipts, progress.Positions)", `OLD

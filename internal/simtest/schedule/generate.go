@@ -304,7 +304,7 @@ func (g *generator) addLateLoss() {
 		g.addStep(g.drawTime(), "send %s sleeper", g.pickDevice(sender))
 	}
 	g.addStep(0, "backup late")
-	g.addStep(3*time.Hour, "jump %s", pick(g, "20d", "45d", "75d"))
+	g.addStep(3*time.Hour, "jump %s", pick(g, "20d", "45d", "200d"))
 	lossTime, fault := 3*time.Hour+g.drawDuration(30*time.Minute), pick(g, "erase", "restore", "rollback", "destroy")
 	if g.addStep(lossTime, "%s late", fault); fault == "destroy" {
 		g.addStep(lossTime+g.drawDuration(20*time.Minute), "move sleeper %s", pick(g, g.relays...))
