@@ -58,7 +58,7 @@ func (c *Checker) checkReceivedUpdates(recipient *user, updates []update) {
 		return
 	}
 	c.summary.Promises.Budget.Checked++
-	if versionCount <= mover.burstCount {
+	if versionCount <= mover.burstCount || countSets(mover, updates) <= mover.burstCount {
 		return
 	}
 	c.attributeRepeat(mover, recipient, updates)
@@ -67,6 +67,25 @@ func (c *Checker) checkReceivedUpdates(recipient *user, updates []update) {
 	} else {
 		c.reportViolation(&c.summary.Promises.Budget, "%v got %d versions from %v, who made %d bursts of changes", recipient, versionCount, mover, mover.burstCount)
 	}
+}
+
+// countSets counts the lists of updates. A replaced record relay raises the version, so an update to a contact's new address
+// can have another one than that to their former address. Only within one mailbox does each version count.
+func countSets(mover *user, updates []update) (count int) {
+	type location struct {
+		list    *ownList
+		mailbox uint64
+	}
+	versions, maxCounts := map[location][]uint32{}, map[*ownList]int{}
+	for _, current := range updates {
+		key := location{mover.findList(current.version), current.mailbox}
+		versions[key] = removeDuplicates(append(versions[key], current.version))
+		maxCounts[key.list] = max(maxCounts[key.list], len(versions[key]))
+	}
+	for _, maxCount := range maxCounts {
+		count += maxCount
+	}
+	return count
 }
 
 // checkRepeats judges the copies of one version, which are sorted by mailbox and payload.

@@ -86,6 +86,7 @@ type holding struct {
 	relays []relay
 	// isAmbiguous means that only one of relays has it, and the history does not say which.
 	isAmbiguous bool
+	isUpdate    bool
 	// requested is before the relays stored it, and acquired is when the successful request began.
 	requested, acquired time.Duration
 	known               *ownList
@@ -254,7 +255,7 @@ func (d *delivery) findHeldCause(at time.Duration, current *ownList, targets []r
 			case d.faults.hasLoss(holder, since) || len(d.listRemaining([]relay{holder}, at)) == 0:
 			case !d.faults.isUp(holder, at):
 				result = causeHolderDown
-			case d.hasRoute(holder, held.known, current, usable, at):
+			case !slices.ContainsFunc(d.listUploadedLists(held, at), func(known *ownList) bool { return !d.hasRoute(holder, known, current, usable, at) }):
 				openCount++
 			case len(usable) == 0 || len(d.listRemaining(held.known.relays, at)) == 0:
 				result = causeSenderOfflineAfterLoss
@@ -269,14 +270,32 @@ func (d *delivery) findHeldCause(at time.Duration, current *ownList, targets []r
 	return result
 }
 
+// listUploadedLists returns the lists of the recipient for which held may be at the given time. A device
+// replaces the addresses of a held update with those that it learns.
+func (d *delivery) listUploadedLists(held holding, at time.Duration) []*ownList {
+	lists := []*ownList{held.known}
+	for _, from := range d.sources {
+		if stored := from.device.contacts[d.recipient.index]; stored != nil && held.isUpdate {
+			for _, applied := range stored.applied {
+				if known := d.recipient.findList(applied.version); applied.at <= at && known.version > held.known.version && !slices.Contains(lists, known) {
+					lists = append(lists, known)
+				}
+			}
+		}
+	}
+	return lists
+}
+
 // findSourceCause returns "" if a running device can send the mail through a relay of the sender.
 func (d *delivery) findSourceCause(from *device, at, horizon time.Duration, current *ownList, targets []relay) cause {
 	known, result := d.findKnownList(from, at), causeSenderCutOff
 	for _, held := range d.holdings {
 		// Until a mailbox that has the mail is lost, or unlisted, the sender has no reason to use another address.
-		for index, target := range held.known.relays {
-			if held.acquired <= at && d.faults.isUp(target, at) && d.faults.losesMail(target, at, horizon) && slices.Contains(known.mailboxes, held.known.mailboxes[index]) {
-				known = held.known
+		for _, uploaded := range d.listUploadedLists(held, at) {
+			for index, target := range uploaded.relays {
+				if held.acquired <= at && d.faults.isUp(target, at) && d.faults.losesMail(target, at, horizon) && slices.Contains(known.mailboxes, uploaded.mailboxes[index]) {
+					known = uploaded
+				}
 			}
 		}
 	}

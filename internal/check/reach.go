@@ -159,7 +159,7 @@ func (c *Checker) newUpdateDelivery(mover, recipient *user, owed *ownList, eligi
 		if list.published == forever || eligibleSince > list.at {
 			continue
 		}
-		held := holding{requested: list.at, acquired: list.published, known: d.findKnownList(list.origin, list.earliest)}
+		held := holding{isUpdate: true, requested: list.at, acquired: list.published, known: d.findKnownList(list.origin, list.earliest)}
 		if list.published == list.call.end {
 			held.acquired = max(list.at, list.published-requestTimeout)
 		}

@@ -39,33 +39,67 @@ func (r EarlierRedirect) ListQuestions(key account.DeliveryKey) (questions []Que
 	return questions
 }
 
+// findOverdueVersion returns the last version of the previous burst, unless the required one is due soon enough to replace it.
+func (e *Evidence) findOverdueVersion(a *Account, timers Timers, now time.Time) (earlier DueVersion, found bool) {
+	versions := a.ListRecentVersions(timers)
+	index := slices.IndexFunc(versions, func(earlier DueVersion) bool { return earlier.DueAt.Before(versions[0].DueAt) })
+	if index < 0 || e.HoldEnd.Sub(now) <= timers.minHold() {
+		return earlier, false
+	}
+	// After `move --now`, the further hold may end as early as the first would have. One update then serves both.
+	earlier = versions[index]
+	return earlier, e.HoldEnd.After(earlier.State.GetLatestListTime().Add(timers.Hold+timers.FailoverGrace)) &&
+		(&Account{State: earlier.State}).ComputeKeyEpoch() == a.ComputeKeyEpoch()
+}
+
+// ListFailoverQuestions asks whether the previous burst has arrived, once its failover is due and no holder of it
+// answers. The required version is that failover, so an absent update ends its hold. isAwaited means that it is not due yet.
+func (e *Evidence) ListFailoverQuestions(a *Account, assessment *Assessment, answers []Answer, key account.DeliveryKey, timers Timers, now time.Time) (questions []Question, isAwaited bool) {
+	timers = timers.withDefaults()
+	earlier, found := e.findOverdueVersion(a, timers, now)
+	failoverAt := earlier.DueAt.Add(timers.FailoverGrace)
+	isFailingHolder := func(answer Answer) bool {
+		return answer.Err != nil && !answer.IsUnsupported() && slices.Contains(earlier.State.ListAddresses(), answer.Mailbox.Address)
+	}
+	if !found || now.After(failoverAt.Add(timers.Hold)) || !slices.ContainsFunc(answers, isFailingHolder) ||
+		slices.ContainsFunc(answers, func(answer Answer) bool { return answer.findUpload(earlier.Version) != nil }) {
+		return nil, false
+	} else if now.Before(failoverAt) {
+		return nil, true
+	}
+	for _, contact := range assessment.pending {
+		notations := contact.readNotations()
+		for _, target := range contact.current {
+			// A drain may have brought the update of a former address.
+			for _, source := range append([]Target{target}, contact.former...) {
+				asked := ledger.ListedAddress{Address: target.Address, IsFlagged: notations.IsFlagged(target.Address)}
+				questions = append(questions, Question{contact.Fingerprint, asked, key.DeriveUpdateID(source.Tag, notations.Salt, earlier.Version)})
+			}
+		}
+	}
+	return questions, false
+}
+
 // PlanEarlierRedirects returns what is due while the required version is held. isAwaited means that an
 // earlier version still has such a former address, whose relay may yet take it.
 // reached has the contacts at which EarlierRedirect.ListQuestions has found it.
 func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answers []Answer, reached map[cert.Fingerprint]bool, timers Timers, now time.Time) (redirect EarlierRedirect, isAwaited bool) {
 	timers = timers.withDefaults()
-	versions := a.ListRecentVersions(timers)
-	index := slices.IndexFunc(versions, func(earlier DueVersion) bool { return earlier.DueAt.Before(versions[0].DueAt) })
-	if index < 0 || e.HoldEnd.Sub(now) <= timers.minHold() {
+	earlier, found := e.findOverdueVersion(a, timers, now)
+	if !found {
 		return redirect, false
 	}
-	// After `move --now`, the further hold may end as early as the first would have. One update then serves both.
-	if !e.HoldEnd.After(versions[index].State.GetLatestListTime().Add(timers.Hold + timers.FailoverGrace)) {
-		return redirect, false
-	}
-	if redirect.Account = (&Account{State: versions[index].State, Progress: a.Progress}); redirect.Account.ComputeKeyEpoch() != a.ComputeKeyEpoch() {
-		return EarlierRedirect{}, false
-	}
+	redirect.Account = &Account{State: earlier.State, Progress: a.Progress}
 	var missing release.TagSet
 	all := earlierHoldings{outages: map[string]time.Duration{}}
 	contacts := slices.DeleteFunc(slices.Clone(assessment.pending), func(contact pendingContact) bool { return reached[contact.Fingerprint] })
 	for _, answer := range answers {
-		if status := answer.findUpload(versions[index].Version); status != nil {
+		if status := answer.findUpload(earlier.Version); status != nil {
 			all.add(status)
 		}
 	}
 	for _, answer := range answers {
-		status := answer.findUpload(versions[index].Version)
+		status := answer.findUpload(earlier.Version)
 		if status == nil || a.State.IsHiddenFrom(answer.Mailbox.Address) {
 			continue
 		}

@@ -185,7 +185,8 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 		}
 		plan.Steps, missing = append(plan.Steps, step), missing.Union(step.Missing)
 	}
-	plan.IsAddition = e.IsConfirmed && !slices.ContainsFunc(missing, e.Offered.Contains)
+	// An upload that has expired no longer shows whom it had.
+	plan.IsAddition = e.IsConfirmed && !a.HaveUploadsExpired(now) && !slices.ContainsFunc(missing, e.Offered.Contains)
 	plan.HasHolder, plan.Recipients = len(holders) > 0, assessment.ListRecipients(missing)
 	if slices.ContainsFunc(missing, func(tag release.Tag) bool { return !assessment.book.known.Contains(tag) }) {
 		plan.Sources = sources

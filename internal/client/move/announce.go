@@ -242,6 +242,7 @@ func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) 
 	if _, isRelayFailure := errors.AsType[profile.RelayFailure](queryErr); queryErr != nil && !isRelayFailure {
 		return time.Time{}, queryErr
 	}
+	awaitsFailover := p.endHoldAfterLostBurst(ctx)
 	failure, err := p.uploadPending(ctx)
 	if err == nil && p.assessment.IsDueOnDevice(p.getTime()) {
 		failure, err = p.sendFromDevice(ctx)
@@ -254,7 +255,7 @@ func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) 
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return time.Time{}, err
 	}
-	if p.evidence.Finish(p.assessment, cmp.Or(failure, queryErr), p.GetTimers(), p.getTime()); needsCheck {
+	if p.evidence.Finish(p.assessment, cmp.Or(failure, queryErr), p.GetTimers(), p.getTime()); needsCheck || awaitsFailover {
 		p.evidence.RequestCheck(p.GetTimers(), p.getTime())
 	}
 	p.assess()

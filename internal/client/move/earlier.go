@@ -2,29 +2,42 @@ package move
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/query"
 	"example.org/vostok/internal/format/cert"
 )
 
-// findReachedContacts returns those whose mailbox has an ID of questions. After a failure it returns none.
+// findReachedContacts maps a contact to true if their mailbox has an ID of questions, and otherwise to false
+// if their relay has found one absent. After a failure it has no entry.
 func (p *pass) findReachedContacts(ctx context.Context, questions []announce.Question) map[cert.Fingerprint]bool {
 	result, err := query.Ask(ctx, p.Profile, buildQuery(nil, questions))
 	p.LogFailure(ctx, "query the updates of an earlier change", err)
 	reached := map[cert.Fingerprint]bool{}
 	for index, answers := range result.Answers {
-		if slices.ContainsFunc(answers, func(answer ledger.Answer) bool {
-			return answer.Status == api.DeliveryStored || answer.Status == api.DeliveryFetched
-		}) {
-			reached[questions[index].Contact] = true
+		for _, answer := range answers {
+			isReached := answer.Status == api.DeliveryStored || answer.Status == api.DeliveryFetched
+			if contact := questions[index].Contact; isReached || answer.Status == api.DeliveryAbsent && answer.DomainState == api.DomainUp {
+				reached[contact] = reached[contact] || isReached
+			}
 		}
 	}
 	return reached
+}
+
+// endHoldAfterLostBurst releases the required version at once if the holders of the previous burst have failed before
+// they had delivered it. It reports whether a further pass has to check that.
+func (p *pass) endHoldAfterLostBurst(ctx context.Context) (needsCheck bool) {
+	questions, needsCheck := p.evidence.ListFailoverQuestions(p.account, p.assessment, p.answers, account.NewDeliveryKey(p.Identity), p.GetTimers(), p.getTime())
+	if len(questions) > 0 && slices.Contains(slices.Collect(maps.Values(p.findReachedContacts(ctx, questions))), false) {
+		p.releasesNow = true
+		p.applyHold()
+	}
+	return needsCheck
 }
 
 // uploadEarlierRedirects reports whether a further pass may find more to upload soon. A relay's

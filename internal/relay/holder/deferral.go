@@ -19,9 +19,9 @@ type newerVersion struct {
 	// replaced has the addresses that the upload keeps until this version has delivered.
 	replaced release.TagSet
 	// sequence is that of its greatest progress record. If that is a claim, claimedAt is
-	// when the holder first saw it.
-	sequence  uint64
-	claimedAt time.Time
+	// when the holder first saw it. writtenAt is that time for any record.
+	sequence             uint64
+	claimedAt, writtenAt time.Time
 }
 
 // applyNewerUpload merges an upload of a newer version on this relay.
@@ -99,7 +99,7 @@ func (r *round) applyNewerProgress(opened openedRecord, now time.Time) {
 			r.known.newerSkip = r.known.newerSkip.Union(newer.replaced)
 		}
 		if opened.sealed.Sequence > newer.sequence {
-			if newer.sequence, newer.claimedAt = opened.sealed.Sequence, (time.Time{}); opened.progress.Claimant != 0 {
+			if newer.sequence, newer.claimedAt, newer.writtenAt = opened.sealed.Sequence, (time.Time{}), now; opened.progress.Claimant != 0 {
 				newer.claimedAt = now
 			}
 			r.memory.newer[version] = newer
@@ -136,6 +136,23 @@ func (r *round) isDeferring(now time.Time) bool {
 	}
 	r.deferredUntil = end
 	return true
+}
+
+// awaitsNewerRetry reports whether the ready recipients have deferred this upload's own attempt, while the holder of a newer
+// version keeps trying too. Its lack of deliveries is then no sign of a failure, and both would send once they accept mail.
+func (r *round) awaitsNewerRetry(now time.Time) bool {
+	for target := range r.upload.iterateDestinations {
+		if target.isReady(r.isOpen, now) && target.retryAt.IsZero() {
+			return false
+		}
+	}
+	timeout := r.timers.computeRetryDelay(now.Sub(r.upload.getIdleStart()), 0) + r.timers.lease
+	for _, newer := range r.memory.newer {
+		if now.Sub(newer.writtenAt) < timeout {
+			return true
+		}
+	}
+	return false
 }
 
 // computeDeferralStart returns the end of the hold, which all holders of a burst share, unless

@@ -397,7 +397,7 @@ func (r *round) noteMajority() {
 func (r *round) shouldYield(now time.Time) bool {
 	r.noteReady(now)
 	awaitsSuccessors := r.awaitsSuccessors(now) // That wait also runs during a deferral.
-	r.isYielding = r.isDeferring(now) || awaitsSuccessors || r.awaitsConfirmation(now) || r.awaitsFirstHolder(now)
+	r.isYielding = r.isDeferring(now) || r.awaitsNewerRetry(now) || awaitsSuccessors || r.awaitsConfirmation(now) || r.awaitsFirstHolder(now)
 	return r.isYielding
 }
 

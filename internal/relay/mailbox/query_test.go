@@ -81,7 +81,7 @@ func testBothKinds(t *testing.T, test func(*testing.T, envelope.Envelope)) {
 
 func TestDeliveryIsFetchedTheWeekAfterTheLastAcknowledgement(t *testing.T) {
 	testBothKinds(t, func(t *testing.T, message envelope.Envelope) {
-		f := mailboxtest.New(t, mailbox.Limits{}, alice, bob)
+		f := mailboxtest.New(t, mailbox.Limits{AccountIdleLimit: 2 * api.FetchedIndexWeeks * api.Week}, alice, bob)
 		f.Acknowledge(alice, "laptop", 0)
 		f.Deliver(addIDs(message, 1))
 		f.Acknowledge(alice, "phone", 1)
