@@ -49,6 +49,8 @@ type peer struct {
 	report            atomic.Pointer[Report]
 	inbound, outbound connectionSlot
 	isSendingSnapshot atomic.Bool
+	// snapshotDelay follows the last refusal of a snapshot. Only the goroutine that has set isSendingSnapshot uses it.
+	snapshotDelay time.Duration
 }
 
 func newPeer(id uint64) *peer {

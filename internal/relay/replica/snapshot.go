@@ -31,6 +31,8 @@ const (
 	snapshotReserveBytes = 64 << 20
 )
 
+var errSnapshotRefused = errors.New("the node has refused it")
+
 // snapshotResult is the receiver's answer.
 type snapshotResult struct {
 	Error string `json:"error,omitempty"`
@@ -46,11 +48,16 @@ func (n *Node) startSnapshotTransfer(remote *peer, message *raftpb.Message) {
 		if remote.isSendingSnapshot.CompareAndSwap(false, true) {
 			start := time.Now()
 			if err := n.sendSnapshot(disk, remote.id, message); err == nil {
-				status = raft.SnapshotFinish
+				status, remote.snapshotDelay = raft.SnapshotFinish, 0
 			} else if n.ctx.Err() == nil {
 				n.logger.Warn("could not send a snapshot", "node", remote.id, "error", err)
-				// Each attempt reads the whole store.
-				sleep(n.ctx, min(max(n.getElectionTimeout(), 2*time.Since(start)), snapshotTimeout))
+				// Each attempt reads the whole store. A refusal, as for a full disk, is likely to last.
+				delay := min(max(n.getElectionTimeout(), 2*time.Since(start)), snapshotTimeout)
+				if errors.Is(err, errSnapshotRefused) {
+					remote.snapshotDelay = min(max(delay, remote.snapshotDelay*5/4), snapshotTimeout)
+					delay = remote.snapshotDelay
+				}
+				sleep(n.ctx, delay)
 			}
 			remote.isSendingSnapshot.Store(false)
 		}
@@ -108,7 +115,7 @@ func (n *Node) sendSnapshot(disk *store.Disk, id uint64, message *raftpb.Message
 		return err
 	}
 	if result.Error != "" {
-		return errors.New(result.Error)
+		return fmt.Errorf("%w: %s", errSnapshotRefused, result.Error)
 	}
 	return nil
 }
