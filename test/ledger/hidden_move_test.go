@@ -1,11 +1,6 @@
 package ledger_test
 
-import (
-	"testing"
-
-	"example.org/vostok/client"
-	"example.org/vostok/internal/knownissue"
-)
+import "testing"
 
 func TestHiddenMovesRepeatNoFetchedChat(t *testing.T) {
 	for _, option := range []string{"no_forward", "retire_locator"} {
@@ -21,11 +16,21 @@ func TestHiddenMovesRepeatNoFetchedChat(t *testing.T) {
 	}
 }
 
-// A query with the earlier ID would show two that the new address is alice's.
-func TestKnownIssueSenderWhoHidesRepeatsChatToTheFormerRelay(t *testing.T) {
+// A query with the earlier ID would show two that the new address is alice's, so she asks through her former one.
+func TestSenderWhoHidesRepeatsNoFetchedChatToTheFormerRelay(t *testing.T) {
 	simulate(t, "user alice two\nuser bob two offline\ncontacts alice bob", func(r *run) {
-		r.runSteps("send alice bob", "1m", "sync bob", "move alice three no_forward", "40m", "jump 16d", "40m")
-		count := countEvents[client.MessageSubmitted](r, "alice.0")
-		knownissue.ExpectFailure(t, count == 1, "alice.0 has made %d submissions, expected 1", count)
+		r.runSteps("send alice bob", "1m", "sync bob", "move alice three no_forward", "40m", "jump 16d", "40m", "jump 60d", "40m")
+		r.checkSubmissionCount("alice.0", 1)
+	})
+}
+
+// After the drain, only a new ID can show that it is fetched.
+func TestSenderWhoHidesStillWatchesUnfetchedChat(t *testing.T) {
+	simulate(t, "user alice two\nuser bob two offline\ncontacts alice bob", func(r *run) {
+		r.runSteps("send alice bob", "1m", "move alice three no_forward", "40m", "jump 16d", "40m")
+		r.checkSubmissionCount("alice.0", 1)
+		r.runSteps("jump 20d", "40m", "jump 20d", "40m", "sync bob")
+		r.checkSubmissionCount("alice.0", 2)
+		r.checkReceivedCount("bob", 1)
 	})
 }

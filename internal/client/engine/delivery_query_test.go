@@ -26,10 +26,12 @@ type queryRecorder struct {
 	next  http.RoundTripper
 	mutex sync.Mutex
 	ids   []api.DeliveryID
+	// ignoredLogin is an address whose requests are not recorded.
+	ignoredLogin string
 }
 
 func (r *queryRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Path == api.PathDeliveries {
+	if login, _, _ := request.BasicAuth(); request.URL.Path == api.PathDeliveries && login != r.ignoredLogin {
 		var decoded api.DeliveryRequest
 		body, err := request.GetBody()
 		if err == nil {
@@ -209,7 +211,7 @@ func TestResendToAHiddenAddressSharesNoIdentifierWithTheOriginal(t *testing.T) {
 	}))
 }
 
-func TestHiddenRelayIsNotAskedAboutEarlierDeliveries(t *testing.T) {
+func TestNewAddressIsNotUsedToAskAboutEarlierDeliveries(t *testing.T) {
 	relays, alice, _ := startChat(t, 3)
 	carol := createTestDevice(t, relays, 0)
 	alice.importDevice(carol)
@@ -217,14 +219,20 @@ func TestHiddenRelayIsNotAskedAboutEarlierDeliveries(t *testing.T) {
 	alice.sendDraft(chat.Draft{Contact: carol.Fingerprint(), Text: "1"})
 	alice.syncUntilDelivery(chat.DeliveryDelivered)
 	earlierIDs := recorder.takeIDs()
+	recorder.ignoredLogin = alice.getFirstLogin().Address.String()
 	_, err := alice.Move(t.Context(), relays.Domain(2), move.Options{Now: true, NoForward: true})
 	requireNoError(t, err)
-	relays.Clock().Jump(16 * 24 * time.Hour)
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	relays.WaitUntilSettled()
+	// The first recheck is during the drain, and the second after it.
+	for range 3 {
+		relays.Clock().Jump(16 * 24 * time.Hour)
+		alice.syncUntilDelivery(chat.DeliveryDelivered)
+	}
 	if ids := recorder.takeIDs(); len(ids) == 0 || slices.ContainsFunc(ids, func(id api.DeliveryID) bool { return slices.Contains(earlierIDs, id) }) {
 		t.Errorf("the recheck has asked for %v, expected other IDs than %v", ids, earlierIDs)
 	}
-	carol.syncAndExpectInbox("1")
+	syncDevices(carol) // A timer of a relay may not be due without a further jump, so it need not be settled.
+	carol.waitForInbox("1")
 }
 
 func (d *testDevice) sendAndGetMessage(draft chat.Draft) chat.Message {

@@ -99,7 +99,7 @@ func (d *decider) findEvidence() (evidence Receipt) {
 				return receipt
 			case answer.Status == api.DeliveryStored && !receipt.IsHandover():
 				evidence = receipt
-			case answer.Status == api.DeliveryHandedOver && evidence.Address == "" && !d.getTarget(listed.Address).isRefused():
+			case answer.Status == api.DeliveryHandedOver && evidence.Address == "" && !d.GetTarget(listed.Address).isRefused():
 				evidence = Receipt{Address: listed.Address}
 			}
 		}
@@ -160,7 +160,7 @@ func (d *decider) applyNegativeAnswers() {
 // applyAddressAnswers records the problems at one address. If nothing is on its way there, it returns
 // the relays that have found the delivery absent.
 func (d *decider) applyAddressAnswers(to address.Address) (absentVia []address.Address) {
-	target, isWaiting, hasVostokAnswer := d.getTarget(to), false, d.hasVostokAnswer()
+	target, isWaiting, hasVostokAnswer := d.GetTarget(to), false, d.hasVostokAnswer()
 	if d.Receipt.Address == "" && d.isAtStockRelay(target) {
 		if target.Problem == ProblemDelayed {
 			d.Reason = cmp.Or(d.Reason, fmt.Sprintf("%s: waiting in the queue of %s", to, target.Via.Domain()))
@@ -223,7 +223,7 @@ func (d *decider) explainWait(answer Answer, target Target) string {
 
 // isUntried reports whether no copy is known to have gone to listed.
 func (d *decider) isUntried(listed ListedAddress) bool {
-	return d.getTarget(listed.Address).Address == "" && d.Receipt.Address != listed.Address
+	return d.GetTarget(listed.Address).Address == "" && d.Receipt.Address != listed.Address
 }
 
 // mayBeForwarded reports whether a copy for another address may still reach the address to, through
@@ -232,14 +232,14 @@ func (d *decider) mayBeForwarded(to address.Address, routes map[address.Address]
 	locations := d.ListLocations()
 	return !slices.Contains(locations, to) && (len(locations) == 0 && !d.IsUnsent || slices.ContainsFunc(locations, func(location address.Address) bool {
 		listed, _ := d.findListed(location)
-		hasProblem := d.Receipt.Address == "" && d.getTarget(location).Problem != ProblemNone
+		hasProblem := d.Receipt.Address == "" && d.GetTarget(location).Problem != ProblemNone
 		return !hasProblem && len(routes[location]) == 0 && !d.input.Domains.isUnreachable(listed)
 	}))
 }
 
 // planResend adds the address to, which lacks the delivery according to the relays absentVia, to Resend if that is due.
 func (d *decider) planResend(to address.Address, absentVia []address.Address) {
-	target := d.getTarget(to)
+	target := d.GetTarget(to)
 	if target.Problem == ProblemTooLarge || target.Count >= MaxSubmissionCount || d.waitUntil(d.computeResendTime(target)) {
 		return
 	}

@@ -234,7 +234,7 @@ func (d *decider) decideCancellation() {
 // findRefusal returns "" unless every listed address has refused the delivery.
 func (d *decider) findRefusal() (refusal string) {
 	for _, listed := range d.input.Addresses {
-		target := d.getTarget(listed.Address)
+		target := d.GetTarget(listed.Address)
 		if target.Refusal == "" {
 			return ""
 		}
@@ -326,7 +326,7 @@ func (d *decider) deriveState() {
 	}
 	d.State = StatePending
 	d.IsUnreached = len(d.SendTo) == 0 && !slices.ContainsFunc(d.input.Addresses, func(listed ListedAddress) bool {
-		target := d.getTarget(listed.Address)
+		target := d.GetTarget(listed.Address)
 		return target.Problem == ProblemNone && target.Refusal == "" && d.isReachable(listed.Address) && (target.Count > 0 || d.Reason == "")
 	})
 	switch refusal := d.findRefusal(); {

@@ -145,7 +145,8 @@ func (d Delivery) ListLocations() (locations []address.Address) {
 	return locations
 }
 
-func (d Delivery) getTarget(to address.Address) Target {
+// GetTarget returns the zero value if the delivery was not submitted to the address to.
+func (d Delivery) GetTarget(to address.Address) Target {
 	if index := slices.IndexFunc(d.Targets, func(target Target) bool { return target.Address == to }); index >= 0 {
 		return d.Targets[index]
 	}
@@ -220,7 +221,7 @@ func (d *Delivery) RecordReport(reported dsn.Recipient, now time.Time) {
 	if reported.Action != dsn.Failed && reported.Action != dsn.Delayed {
 		return
 	}
-	if d.getTarget(reported.Address).Count == 0 {
+	if d.GetTarget(reported.Address).Count == 0 {
 		d.editTarget(reported.Address, func(target *Target) { target.SubmittedAt, target.Count = now, 1 })
 	}
 	d.RecordProblem(reported.Address, reported.Action == dsn.Failed, cmp.Or(reported.Diagnostic, reported.Status, "no reason given"))

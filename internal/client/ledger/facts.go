@@ -29,6 +29,11 @@ type Facts struct {
 	Relays []Relay
 }
 
+// HasRelay reports whether via is a current address, or one that the device still fetches.
+func (f Facts) HasRelay(via address.Address) bool {
+	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.Address == via })
+}
+
 // IsWorking reports whether the relay of via answers. It is false for an address that the device no longer has.
 func (f Facts) IsWorking(via address.Address) bool {
 	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.Address == via && !relay.IsFailing() })

@@ -15,11 +15,11 @@ import (
 	"example.org/vostok/internal/client/store"
 )
 
-// deriveID returns the ID of the delivery of message to contact, whom getRecipient has read, at the address to.
+// deriveID returns the ID, under the user's state, of the delivery of message to contact, whom getRecipient has read, at the address to.
 // A relay that the user's list is hidden from knows the earlier IDs, and would recognize the user's new address by them.
-func (r *reviewer) deriveID(message store.Message, contact profile.Fingerprint, to profile.Address) api.DeliveryID {
+func (r *reviewer) deriveID(state *account.State, message store.Message, contact profile.Fingerprint, to profile.Address) api.DeliveryID {
 	subject := message.MessageID
-	if salt := r.account.State.GetSalt(); salt != 0 && r.account.State.IsHiddenFrom(to) {
+	if salt := state.GetSalt(); salt != 0 && state.IsHiddenFrom(to) {
 		subject = fmt.Sprintf("%s %d", subject, salt)
 	}
 	return account.NewDeliveryKey(r.service.Identity).DeriveChatID(contact, r.contacts[contact].certificate.Salt(), subject)

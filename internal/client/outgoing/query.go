@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/query"
@@ -36,6 +38,8 @@ type inquiry struct {
 	query.Request
 	subjects []store.DeliveryKey
 	asked    map[store.DeliveryKey]askedDelivery
+	// receipts has, by index, the valid receipts of the questions that only a hidden relay gets.
+	receipts map[int]api.Position
 }
 
 // QueryDeliveries makes the queries that are due, and stores the decisions. It submits nothing, and makes no
@@ -86,6 +90,10 @@ func (c *Service) queryBatch(ctx context.Context, keys []store.DeliveryKey, opti
 			return nil, err
 		}
 		for index, answers := range result.Answers {
+			// A hidden relay can close a delivery. It must not cause a resend, whose time would show it the new address.
+			if position, found := next.receipts[index]; found {
+				answers = append(answers, ledger.Answer{DeliveryAnswer: api.DeliveryAnswer{Status: api.DeliveryStored, Position: position}})
+			}
 			next.asked[next.subjects[index]].answers[next.Questions[index].Address] = answers
 		}
 		domains = result.Domains
@@ -99,6 +107,7 @@ func (c *Service) queryBatch(ctx context.Context, keys []store.DeliveryKey, opti
 // prepareInquiry asks about each listed address of those of keys that need a query.
 func (r *reviewer) prepareInquiry(keys []store.DeliveryKey, options QueryOptions) (next inquiry, err error) {
 	next.asked, next.IncludesFailing, r.input.IsForced = make(map[store.DeliveryKey]askedDelivery), options.IsSurvey, options.IsForced
+	next.receipts = make(map[int]api.Position)
 	if next.IsUnverified = options.IsUnverified; options.IsSurvey {
 		if next.Domains, err = r.tx.ListWatchedDomains(); err != nil {
 			return next, err
@@ -125,13 +134,20 @@ func (r *reviewer) addQuestions(next *inquiry, message store.Message, delivery s
 		}
 	}
 	for _, listed := range r.contacts[delivery.Contact].addresses {
-		question := query.Question{ListedAddress: listed, ID: r.deriveID(message, delivery.Contact, listed.Address)}
-		// A draining relay may still have it in its queue or in its index of handovers. It learns no other address of the recipient.
-		// One that the list is hidden from is not asked: the ID may be new to it, and is also used with the user's new address.
-		for _, target := range delivery.Targets {
-			if target.Address == listed.Address && delivery.Receipt.Position.Epoch == 0 && !r.account.State.IsHiddenFrom(target.Via) {
-				question.ExtraRoutes = []profile.Address{target.Via}
+		state := r.account.State
+		question := query.Question{ListedAddress: listed, ID: r.deriveID(state, message, delivery.Contact, listed.Address)}
+		switch via := delivery.GetTarget(listed.Address).Via; {
+		case via == "":
+		case !state.IsHiddenFrom(via):
+			// A draining relay may still have it in its queue or in its index of handovers. It learns no other address of the recipient.
+			if delivery.Receipt.Position.Epoch == 0 {
+				question.ExtraRoutes = []profile.Address{via}
 			}
+		case state.IsHiddenFrom(listed.Address) && delivery.Receipt.Address == listed.Address && r.input.Domains.IsReceiptValid(delivery.Receipt) && r.input.Facts.HasRelay(via):
+			// The mailbox has only the earlier ID, which must appear only with the former address.
+			question.ID = r.deriveID(&account.State{Changes: state.Changes[:state.FindAddition(via)+1]}, message, delivery.Contact, listed.Address)
+			question.ExtraRoutes, question.IsForDrainsOnly = []profile.Address{via}, true
+			next.receipts[len(next.Questions)] = delivery.Receipt.Position
 		}
 		next.Questions, next.subjects = append(next.Questions, question), append(next.subjects, delivery.DeliveryKey)
 	}

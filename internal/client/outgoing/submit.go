@@ -224,7 +224,7 @@ func (r *reviewer) composeMail(message store.Message, recipients []profile.Finge
 		certificate := r.contacts[contact].certificate
 		mail.AddRecipient(certificate, targets[contact])
 		for _, to := range targets[contact] {
-			mail.ids[to] = r.deriveID(message, contact, to)
+			mail.ids[to] = r.deriveID(r.account.State, message, contact, to)
 		}
 		hasHiddenList = hasHiddenList || certificate.Salt() != 0
 	}

@@ -37,6 +37,8 @@ type Question struct {
 	// ExtraRoutes has the user's draining addresses whose relays are asked too, such as the one that the
 	// delivery went through. They get no other question, and so learn nothing about the user's later mail.
 	ExtraRoutes []profile.Address
+	// IsForDrainsOnly keeps the question from the current relays.
+	IsForDrainsOnly bool
 }
 
 // Request is the argument of Ask.
@@ -133,7 +135,7 @@ func planRoutes(tx *store.Tx, request Request) (routes []*route, err error) {
 		}
 		next := &route{mailbox: mailbox, isFlagged: own.IsFlagged(mailbox.Address)}
 		for index, question := range request.Questions {
-			if !mailbox.Draining || slices.Contains(question.ExtraRoutes, mailbox.Address) {
+			if !mailbox.Draining && !question.IsForDrainsOnly || slices.Contains(question.ExtraRoutes, mailbox.Address) {
 				next.indexes = append(next.indexes, index)
 			}
 		}
