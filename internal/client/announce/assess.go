@@ -47,8 +47,6 @@ const (
 type ContactView struct {
 	Fingerprint cert.Fingerprint
 	State       ContactState
-	// Addresses are the contact's current ones.
-	Addresses []address.Address
 	// IsRedirected means that an earlier address had failed, and IsRepaired that a current
 	// one was sent the update again.
 	IsRedirected, IsRepaired bool
@@ -234,7 +232,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 		if !isOwed(contact) || !slices.ContainsFunc(contact.current, func(target Target) bool { return !all.skip.Contains(target.Tag) }) {
 			continue
 		}
-		view := ContactView{Fingerprint: contact.Fingerprint, Addresses: contact.Addresses, IsRedirected: e.Redirected[contact.Fingerprint]}
+		view := ContactView{Fingerprint: contact.Fingerprint, IsRedirected: e.Redirected[contact.Fingerprint]}
 		view.IsRepaired = slices.ContainsFunc(contact.current, func(target Target) bool { return target.Counter > 0 })
 		if contact.isTracked {
 			result.addDecision(a.State, contact, domains)

@@ -111,8 +111,6 @@ type Plan struct {
 	Sources []Source
 	// IsAddition means that the set is uploaded, and that no holder has had any of Recipients.
 	IsAddition bool
-	// HasHolder is false if no relay can take the upload.
-	HasHolder bool
 }
 
 // Source is one version on one relay.
@@ -187,7 +185,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 	}
 	// An upload that has expired no longer shows whom it had.
 	plan.IsAddition = e.IsConfirmed && !a.HaveUploadsExpired(now) && !slices.ContainsFunc(missing, e.Offered.Contains)
-	plan.HasHolder, plan.Recipients = len(holders) > 0, assessment.ListRecipients(missing)
+	plan.Recipients = assessment.ListRecipients(missing)
 	if slices.ContainsFunc(missing, func(tag release.Tag) bool { return !assessment.book.known.Contains(tag) }) {
 		plan.Sources = sources
 	}

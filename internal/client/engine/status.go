@@ -300,7 +300,7 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (St
 		case WaitDelivery:
 			next = checkedAt
 		}
-		if err := cmp.Or(move.SleepRealTime(ctx, minStatusInterval), c.Clock.WaitUntil(ctx, next, nil)); err != nil {
+		if err := cmp.Or(clock.System().Sleep(ctx, minStatusInterval), c.Clock.WaitUntil(ctx, next, nil)); err != nil {
 			return Status{}, err
 		}
 	}

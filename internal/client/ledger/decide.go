@@ -63,9 +63,7 @@ type Input struct {
 	IsUpdate bool
 	// IsExcluded is true if the recipient is blocked or removed, or if the content is deleted, expired or superseded.
 	IsExcluded bool
-	// IsHeld is true for an uploaded update that is neither released nor overdue.
-	IsHeld bool
-	Key    KeyState
+	Key        KeyState
 	// Addresses is the recipient's newest known list.
 	Addresses []ListedAddress
 	// ListedAt is the date of that list on the recipient's clock. With the zero value, only an answer closes a delivery after a move.
@@ -117,8 +115,6 @@ func Decide(delivery Delivery, input Input) Decision {
 		d.State, d.Reason = StateRefused, "no address of the recipient is known"
 	case input.Key == KeyUnusable && (d.IsNew || len(d.Resend.To) > 0):
 		d.State, d.Reason = StateRefused, "the recipient's key is revoked, has expired or cannot encrypt"
-	case input.IsHeld:
-		d.State, d.Reason = StatePending, ""
 	case d.IsNew || len(d.Resend.To) > 0:
 		d.decideSubmission()
 	case d.hasAnswers():

@@ -113,7 +113,6 @@ func TestDecide(t *testing.T) {
 		{"an excluded delivery is cancelled", func(s *scenario) { s.input.IsExcluded = true; s.decideAgain() }, outcome{state: StateCancelled}},
 		{"a missing key prevents the submission", func(s *scenario) { s.input.Key = KeyMissing; s.decideAgain() }, pending},
 		{"an unusable key fails the submission", func(s *scenario) { s.input.Key = KeyUnusable; s.decideAgain() }, outcome{state: StateRefused}},
-		{"a held update causes no query", func(s *scenario) { s.submitDelivery(); s.input.IsHeld = true; s.decideAgain() }, pending},
 		{"the first query waits", func(s *scenario) { s.RecordSubmission(old, first, now); s.decideAgain() }, pending},
 		{"stored keeps the delivery open", (*scenario).storeDelivery, delivered},
 		{"fetched closes", func(s *scenario) { s.submitDelivery(); s.applyAnswers(newAnswer(api.DeliveryFetched, "")) }, outcome{state: StateClosed}},

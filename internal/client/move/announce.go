@@ -410,8 +410,3 @@ func (p *pass) computeUploadTimeout(upload api.Upload) time.Duration {
 	const timePerRecipient = 12 * time.Millisecond
 	return profile.APITimeout + time.Duration(upload.CountRecipients())*timePerRecipient
 }
-
-// SleepRealTime waits for a duration of real time, or until ctx ends.
-func SleepRealTime(ctx context.Context, duration time.Duration) error {
-	return clock.System().Sleep(ctx, duration)
-}

@@ -13,14 +13,8 @@ import (
 	"example.org/vostok/internal/parallel"
 )
 
-const (
-	// ChunkSize is the greatest number of contacts in a chunk.
-	ChunkSize = 200
-	// MaxChunks is the greatest number of chunks in an announcement.
-	MaxChunks = MaxContacts / ChunkSize
-	// MaxChunkRecipients is the greatest number of addresses in a chunk.
-	MaxChunkRecipients = ChunkSize * cert.MaxAddresses
-)
+// ChunkSize is the greatest number of contacts in a chunk.
+const ChunkSize = 200
 
 // Chunk is the key packets for at most ChunkSize contacts.
 type Chunk struct {

@@ -15,8 +15,6 @@ type Arrivals struct {
 	Total uint64
 	// Recent covers the current hour and the 23 before it.
 	Recent uint64
-	// LastAt is zero if there was none.
-	LastAt time.Time
 }
 
 // arrivalLog is the stored form of Arrivals.
@@ -59,10 +57,10 @@ func (s *Service) addArrivals(tx *store.Tx, count int) error {
 	return err
 }
 
-// GetArrivals returns the counts. LastAt is converted to the wall clock.
+// GetArrivals returns the counts.
 func (s *Service) GetArrivals(reader store.Reader) (Arrivals, error) {
 	log, err := loadArrivalLog(reader, s.expiryClock.Now())
-	arrivals := Arrivals{Total: log.total, LastAt: s.ConvertToWallTime(log.lastAt)}
+	arrivals := Arrivals{Total: log.total}
 	for _, count := range log.hourlyCounts {
 		arrivals.Recent += count
 	}

@@ -382,9 +382,6 @@ func (f *fixture) formatOutcomes(text string, recipient address.Address) string 
 			if names = append(names, outcome.Result.Status.String()); outcome.Delayed {
 				names[index] = "delayed"
 			}
-			if outcome.WasDeferred != (index > 0) {
-				names[index] += " with a wrong WasDeferred"
-			}
 		}
 	})
 	return fmt.Sprint(names)

@@ -76,8 +76,6 @@ type Outcome struct {
 	// stands for all who have had no final outcome.
 	Recipient address.Address
 	Result    envelope.Result
-	// WasDeferred is true if the recipient's previous outcome was Deferred.
-	WasDeferred bool
 	// Delayed marks the recipient's first deferral after DelayThreshold.
 	Delayed bool
 	// Sequence is that of the attempt; see Queue.HasLost.

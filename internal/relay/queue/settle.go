@@ -234,7 +234,7 @@ func (q *Queue) reportOutcomes(tx *store.Tx, e *entry, message envelope.Envelope
 			result.Status == envelope.Delivered && !q.needsDeliveredOutcomes(e) {
 			continue
 		}
-		outcomes = append(outcomes, Outcome{message.Recipients[index], result, e.reported != deferralNone, isDeferred && reached == deferralDelayed, e.Ticket.Sequence})
+		outcomes = append(outcomes, Outcome{message.Recipients[index], result, isDeferred && reached == deferralDelayed, e.Ticket.Sequence})
 	}
 	if len(outcomes) == 0 {
 		return nil
