@@ -53,7 +53,7 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) error {
 	var ready []group
 	now := s.clock.Now()
-	if t.outcome.maySend && t.mayRepeatAny(now) {
+	if t.outcome.maySend && s.mayRepeatAny(t, now) {
 		// Half of the lease remains for the batches.
 		queryCtx, cancel := context.WithTimeout(ctx, s.clock.ToRealDuration(t.leaseEnd.Sub(now)/2))
 		t.known.delivered = t.known.delivered.Union(s.findStoredRecipients(queryCtx, t, canQueue, now))

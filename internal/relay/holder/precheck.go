@@ -15,15 +15,23 @@ var foundCount = counter.New("release_found", "Updates that a holder did not sen
 
 // mayRepeat reports whether target may have the update although no progress record shows that: from another
 // holder, or from an attempt that failed after its batch had left. The first attempt of a holder that is
-// first and has its lease never asks, so a release without faults costs no query.
-func (t *task) mayRepeat(target destination, now time.Time) bool {
+// first and has its lease asks only after a long outage of target, which may be a standby that was cut off
+// and has forced its release. So a release without faults, or across a restart, costs no query.
+func (s *Service) mayRepeat(t *task, target destination, now time.Time) bool {
 	u := t.upload
-	return u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && now.Sub(u.holdEnd) >= StandbyDelay || !target.retryAt.IsZero()
+	lateness, minOutage := now.Sub(u.holdEnd), t.timers.forcedRelease-2*t.timers.round
+	if u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && lateness >= StandbyDelay || !target.retryAt.IsZero() {
+		return true
+	} else if lateness < minOutage {
+		return false
+	}
+	state := s.options.Queue.GetDestination(target.domain)
+	return min(state.LastOutage, state.RecoveredAt.Sub(u.holdEnd)) >= minOutage
 }
 
-func (t *task) mayRepeatAny(now time.Time) bool {
+func (s *Service) mayRepeatAny(t *task, now time.Time) bool {
 	for target := range t.upload.iterateDestinations {
-		if t.mayRepeat(*target, now) {
+		if s.mayRepeat(t, *target, now) {
 			return true
 		}
 	}
@@ -36,7 +44,7 @@ func (s *Service) findStoredRecipients(ctx context.Context, t *task, canQueue is
 	u, stored := t.upload, []release.Tag(nil)
 	for _, entry := range u.groups {
 		entry.destinations = slices.DeleteFunc(slices.Clone(entry.destinations), func(target destination) bool {
-			return !t.mayRepeat(target, now) || !target.isReady(canQueue, now)
+			return !s.mayRepeat(t, target, now) || !target.isReady(canQueue, now)
 		})
 		if len(entry.destinations) == 0 || ctx.Err() != nil {
 			continue

@@ -41,6 +41,9 @@ type destination struct {
 	observed chan struct{}
 	// downAt and downSince are the start of the current outage, on both clocks.
 	downAt, downSince time.Time
+	// lastOutage and recoveredAt are as in Destination.
+	lastOutage  time.Duration
+	recoveredAt time.Time
 	// savedDownSince is the value in tableOutages, or zero.
 	savedDownSince time.Time
 	// loadedDownSince is the start of an outage of the previous run, until the destination answers.
@@ -207,7 +210,7 @@ func (q *Queue) GetDestination(domain string) Destination {
 		return state
 	}
 	state.IsConnected, state.DownSince = state.IsConnected || d.isConnected && d.downAt.IsZero(), d.downSince
-	state.HasBacklog = d.hasBacklog(q.options.ExpiryClock.Now())
+	state.HasBacklog, state.LastOutage, state.RecoveredAt = d.hasBacklog(q.options.ExpiryClock.Now()), d.lastOutage, d.recoveredAt
 	if !d.downAt.IsZero() {
 		state.DownFor = q.options.ExpiryClock.Now().Sub(d.downAt)
 	}

@@ -181,6 +181,7 @@ func (q *Queue) markUp(d *destination, now time.Time) {
 	if d.isOutageLong {
 		q.markDirty(&d.streams[StreamChat])
 	}
+	d.lastOutage, d.recoveredAt = now.Sub(d.downAt), now
 	d.downAt, d.downSince, d.isOutageLong, d.lastError = time.Time{}, time.Time{}, false, ""
 	for kind := range d.streams {
 		if s := &d.streams[kind]; s.resumeAt.Sub(now) > minBackoffLimit {

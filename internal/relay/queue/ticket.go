@@ -79,6 +79,9 @@ type Destination struct {
 	HasBacklog bool
 	// DownSince is the first of the attempts that have failed since the last answer.
 	DownSince time.Time
+	// LastOutage is the length of the last one that has ended, which was at RecoveredAt on the expiry clock.
+	LastOutage  time.Duration
+	RecoveredAt time.Time
 	// DownFor is the time since DownSince, on the expiry clock.
 	DownFor time.Duration
 }
