@@ -30,3 +30,8 @@ The standby's query masked the older bug that ignores progress records, which no
 
 **Resends.** A restart, a power loss, an outage of 25 minutes and an election each caused no query, upload or resend for 30 open messages
 and 6 open updates. A clean shutdown with 16 users caused no resend in 1,200 deliveries.
+
+**Fresh seeds.** The first run of 1,200 from 2,100,000 at `42790950` had 8 failures. Five were bugs of the product: the refusal by an erased relay, a leader that copied its
+store every second for a full node, and the three of [updates](update-deliveries.md). Three came from two errors of the checker. It counted a repeat to a contact's new address as a
+second set if a replaced record relay had raised the version. And it took a held update for one to the addresses that the sender knew at the change, although a device redirects it.
+The fetched index now lasts 3 years, so the generator jumps 200 days again.

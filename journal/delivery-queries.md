@@ -46,3 +46,20 @@ With 2,000 valid receipts for one contact, finding what to ask reads one row, an
 
 On real relays in one process at `51adf23`, the median of 31 syncs took 7.2 ms with one open delivery and 6.3 ms with 5,000. The sync that obtained the 5,000 receipts took 0.77 s, and the
 slowest after a restart of the recipient's relay 77 ms. The machine was shared.
+
+## Later changes
+
+| Problem | Option | Outcome |
+|---|---|---|
+| The rule for a move without fetched IDs compares two clocks | Use only the time at which the device has learned the list | Not built. Delta Chat tells a contact of a move with its next message, so mail from after the move would close. |
+| | Require the margin on both clocks | Chosen. A loss now needs a clock that is over a day wrong, a list that arrives over a day late, and a former address that nobody reads. |
+| Damaged chat waited 14 days for its recheck | A notification to the sender | Not built. The Message-ID is in the damaged body, an update has no sender, and one from a drain's target would reveal the new address. |
+| | A new lineage as soon as a blob is beyond repair | Chosen. It costs one query per open delivery to that relay, as `accept-damage` did already. |
+| A sender who was away for over 26 weeks repeated fetched mail | Take `absent` with a valid receipt for fetched after that time | Not built. It is an inference from a clock, and fails once the contact has moved. |
+| | Keep the index for 3 years | Chosen. It takes 8 bytes per message. A query reads the older weeks only for an ID that is neither recent nor stored. |
+| A relay on an empty disk refused chat | Defer all chat that has an ID | Not built. A mistyped address would fail only after 30 days. |
+| | Defer it for an address that the relay has issued | Chosen. The address has a MAC, so that needs no store. |
+| A sender who hides repeated chat to users of the former relay | Recheck through the former address, and resend if it is absent | Not built. That relay could provoke a resend, and see which new address makes it. |
+| | The same, but the answer can only close | Chosen. Chat that is still open after the drain is repeated once. |
+| A sibling with only stock relays assumed delivery to a deferred member | Send the siblings' copy afterwards, with the result | Not built. It doubles the uploads, and counts twice against a stock relay's rate limit. |
+| | Abort before the content, and send again without the rejected addresses, which the mail names | Chosen. It also replaced the path for lagging domains. Mail to several addresses takes two more round trips on a stock relay. |

@@ -21,7 +21,7 @@ The holders and their lease still deliver the first copy. From its confirmation 
 | | As the key of a block cipher | Chosen. The mover converts their fetched IDs at each hidden move, and the former relay cannot. |
 | When does a holder query before it sends? | Always | Not built: a query per delivery in a move without faults. |
 | | As a standby, after a takeover or a forced release, or late without a lease | Chosen. The checker exempted 8 repeats after a holder's outage in 300 generated schedules before, and none in 500 after. With a later generator it exempts 7 in 200. |
-| | Also after each long outage of a destination | Not built. It would spare one copy if that destination is the standby's own relay, and cost a query per held update whenever a large relay returns. |
+| | Also after each long outage of a destination | Added later. A standby that is cut off forces its release to its own users: 16 of 20 partitions of 7 to 16 minutes repeated the update before, and none after. It costs a query per held update when a relay returns after over 5 minutes. Noting the outages in the holder's poll of blocked domains still left 10, because an attempt without a reply blocks nothing; the queue has them all. |
 | A receipt whose relay is down | Query and look up at once | Replaced. Each restart of a large relay would cause a lookup per contact. |
 | | Wait 5 minutes under `run`, but not in `sync` | Chosen |
 | A receipt at a former address whose relay is down | Resend once the new relay says `absent`, as for chat | Replaced. A restart of 4 minutes during the contact's move stored two copies, because a repeat has another key packet and ID. |
@@ -35,7 +35,12 @@ The holders and their lease still deliver the first copy. From its confirmation 
 | A stock relay bounces an update that it has accepted | Name the owner in the envelope | Not built. The recipient's relay would learn who moved. |
 | | Start the Message-ID with a digest of the payload | Chosen. It costs the holder's relay one row per payload, and only for stock relays. |
 | An update of an earlier release has no ID | Count it as handed over | Replaced. After an upgrade, a restore of the contact's relay lost it while `status` said reached; `8252bf8` sent it again. |
-| | Also keep one position per relay: the holder's receipt, or else the first epoch that the device sees | Chosen. An upgrade still causes no query. A loss before that epoch stays unnoticed, and a restore of an older backup that has the update repeats it. |
+| | Also keep one position per relay: the holder's receipt, or else the first epoch that the device sees | Replaced by the [origin](mail-without-ids.md), because a loss before that epoch stayed unnoticed. |
+| The only holder of a burst stops, and the next burst needs a forced release | Upload the earlier version to another relay | Built, and had no effect: that relay defers to the newer version, which is due within 10 minutes. The update came at 31 minutes. |
+| | End the further hold once a query finds the earlier update absent | Chosen |
+| An older version's wait ends while the contact's relay defers all mail | Both holders retry | The earlier rule. The older one came first after 4 of 14 outages of 24 to 32 minutes. |
+| | After its own deferral, the older one waits while the newer one's progress record keeps changing | Chosen: 0 of 14 |
+| A further change follows `move --now`, and a contact moves | Redirect the first version at once | Replaced. The second is due as early as an ordinary first would be, so one update serves both. |
 
 ## Cost
 
@@ -48,3 +53,12 @@ The holders and their lease still deliver the first copy. From its confirmation 
 
 - Two addresses of a contact that drain into one mailbox store two copies. One ID for both would let holders and relays pair the addresses.
 - An update that was not fetched before a hidden move is sent again, because its new ID must not be related to the old one.
+- A contact leaves a relay that is down with their only copy, and it returns after the repeat and forwards the original. The checker exempted 2 such copies in 1,200 schedules.
+  The sender cannot tell that relay from a dead one, and the two copies share neither bytes nor an ID. These were considered, and none is built:
+
+| Option | Why not |
+|---|---|
+| Derive the payload and key packet, so that the repeat has the same bytes | The payload names its holder and has the current certificate, and both can change before the repeat |
+| Give the repeat the former ID, and let the returning relay query before it forwards | The repeat can be under way at that moment. A sibling that has missed the former address finds its own ID absent, and repeats. |
+| The same, and the mailbox drops the later copy by its ID | It has no race, but lets whoever knows an ID make a relay drop mail, and adds a scan to each late forward |
+| A relay that was down at the move forwards no earlier update | A short outage would then make Reach depend on the sender's device |

@@ -1,0 +1,26 @@
+# Mail without a delivery ID
+
+## Problem
+
+No query finds chat or an update that an earlier release has delivered. It counted as handed over, so a restore of the recipient's
+relay lost it, although `8252bf8` sent it again. Updates kept the first epoch that the device saw. That missed a loss before that epoch, and chat had nothing.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Send all of it again with IDs at the upgrade | Not built. It repeats 30 days of chat and the last update of every user. |
+| Keep the first epoch for chat too | Not built. It misses a loss before the device's first sync, and a backup from earlier in the same epoch. |
+| A flag in the lineage for a store that has never lost data | Not built. A new relay looks like an erased one, so all mail of old clients to new relays would be repeated. |
+| The age of the store as a field of its own | Not built. It changes the link, the queue's cache, the API and the profile, for data that is gone 30 days after the upgrade. |
+| The time of the store's creation or last known loss as the lineage's last element | Chosen. It replaced the positions of updates. |
+
+The chosen rule compares the sender's clock with the relay's, as `8252bf8` did, and only for this mail. A slow device repeats a message. A fast one can miss a loss
+from before its first sync. A later loss that drops an epoch needs no clock: the device then stores the greatest origin.
+
+A relay that had any loss under an earlier release takes the upgrade for its origin, so the recent mail to its users is repeated once.
+Converting the stored gaps would spare that, but they are on another clock and `dcdf494` has none.
+
+## What remains
+
+A rollback to a copy from the same run, which no witness detects, loses such chat unnoticed.
