@@ -257,7 +257,7 @@ func (d *delivery) findHeldCause(at time.Duration, current *ownList, targets []r
 				result = causeHolderDown
 			case !slices.ContainsFunc(d.listUploadedLists(held, at), func(known *ownList) bool { return !d.hasRoute(holder, known, current, usable, at) }):
 				openCount++
-			case len(usable) == 0 || len(d.listRemaining(held.known.relays, at)) == 0:
+			case len(usable) == 0 || len(d.listRemaining(held.known.relays, at)) == 0 || d.hasRoute(holder, held.known, current, usable, at):
 				result = causeSenderOfflineAfterLoss
 			default:
 				result = causePartition

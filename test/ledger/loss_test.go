@@ -2,7 +2,6 @@ package ledger_test
 
 import (
 	"testing"
-
 )
 
 const (
