@@ -191,19 +191,17 @@ func TestLargeMailIsStoredOnceForTwoAddresses(t *testing.T) {
 	data := make([]byte, 1<<20)
 	_, _ = rand.Read(data)
 	alice.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "file", File: &chat.File{Name: "a", Data: data}})
-	var downloadCounts []int
 	relays.WaitUntil("both copies have arrived", func() bool {
 		syncDevices(bob)
-		downloadCounts = nil
-		for _, downloaded := range listEvents[profile.MessageDownloaded](bob) {
-			if downloaded.Raw == nil || len(downloaded.Raw) > len(data) {
-				downloadCounts = append(downloadCounts, min(len(downloaded.Raw), 1))
-			}
-		}
-		return len(downloadCounts) >= 2
+		return len(slices.DeleteFunc(listEvents[profile.MessageFetched](bob), func(fetched profile.MessageFetched) bool {
+			return fetched.Err != nil || fetched.Raw != nil && len(fetched.Raw) < len(data)
+		})) == 2
 	})
-	if slices.Sort(downloadCounts); !slices.Equal(downloadCounts, []int{1, 1}) || !slices.Equal(bob.listInbox(), []string{"file"}) {
-		t.Errorf("the copies were downloaded %v times, and the inbox is %q", downloadCounts, bob.listInbox())
+	downloadCount := len(slices.DeleteFunc(listEvents[profile.MessageDownloaded](bob), func(downloaded profile.MessageDownloaded) bool {
+		return downloaded.Raw != nil && len(downloaded.Raw) < len(data)
+	}))
+	if downloadCount != 1 || !slices.Equal(bob.listInbox(), []string{"file"}) {
+		t.Errorf("the mail was downloaded %d times, and the inbox is %q; expected one download and one message", downloadCount, bob.listInbox())
 	}
 }
 
