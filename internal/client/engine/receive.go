@@ -20,7 +20,9 @@ import (
 // receiveBatch stores the effects of batch, which is sorted by UID.
 func (c *Client) receiveBatch(ctx context.Context, mailbox profile.Address, uidValidity uint32, batch []fetch.Message) error {
 	for _, message := range batch {
-		if !message.IsCopy {
+		if message.IsCopy {
+			c.Emit(profile.CopySkipped{Mailbox: mailbox, UID: message.UID, Head: message.GetPrefix(), ArrivedAt: message.ArrivedAt})
+		} else {
 			c.Emit(profile.MessageDownloaded{Mailbox: mailbox, UID: message.UID, Raw: message.Raw, ArrivedAt: message.ArrivedAt})
 		}
 	}

@@ -57,6 +57,9 @@ type Message struct {
 	prefix []byte
 }
 
+// GetPrefix returns what the device has read of a message without Raw.
+func (m Message) GetPrefix() []byte { return m.prefix }
+
 // CopyFilter reports whether the large message that starts with head need not be downloaded. head has
 // pgpmime.HeadSize bytes, unless the relay misbehaves.
 type CopyFilter func(head []byte) (isCopy bool, err error)

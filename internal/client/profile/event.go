@@ -26,6 +26,18 @@ type MessageDownloaded struct {
 // IsEvent marks the type as an Event.
 func (MessageDownloaded) IsEvent() {}
 
+// CopySkipped is the event that replaces MessageDownloaded for a large mail that the device has from another mailbox.
+type CopySkipped struct {
+	Mailbox Address
+	UID     uint32
+	// Head is the start of the mail.
+	Head      []byte
+	ArrivedAt time.Time
+}
+
+// IsEvent marks the type as an Event.
+func (CopySkipped) IsEvent() {}
+
 // MessageFetched is the event for every mail that the device has read from a
 // mailbox, whatever it held. It precedes the events that the mail caused.
 type MessageFetched struct {

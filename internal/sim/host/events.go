@@ -43,7 +43,7 @@ func (h *Host) ListGroupMembers(string) []uint32 { return nil }
 // handleEvent records an event of the client, and counts the progress.
 func (d *device) handleEvent(event client.Event) {
 	switch event := event.(type) {
-	case client.MessageDownloaded:
+	case client.MessageDownloaded, client.CopySkipped:
 		if !d.inspectsMail {
 			return
 		}

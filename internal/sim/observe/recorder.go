@@ -65,6 +65,8 @@ func (r *Recorder) HandleEvent(event client.Event) {
 		if fetched, isRecorded := r.InspectMail(Mail{event.Mailbox, event.UID, event.Raw, event.ArrivedAt}); isRecorded {
 			r.Record(fetched)
 		}
+	case client.CopySkipped:
+		r.HandleEvent(client.MessageDownloaded{Mailbox: event.Mailbox, UID: event.UID, Raw: event.Head, ArrivedAt: event.ArrivedAt})
 	case client.ContactUpdated:
 		r.recordContact(history.ContactUpdated, event.Contact)
 	case client.MessageQueued:
