@@ -25,17 +25,6 @@ func newDeliveredResult() envelope.Result {
 	return envelope.Result{Status: envelope.Delivered, Code: 250, Reason: "2.0.0 delivered"}
 }
 
-// CheckRecipient returns a Delivered result if recipient can receive chat here. An
-// unknown address and a retired one are refused alike, except after a restore.
-func (s *Service) CheckRecipient(reader store.Reader, recipient address.Address) (envelope.Result, error) {
-	holder, result, err := s.checkAccount(reader, recipient, false)
-	if holder.State == account.Retired {
-		s.refusedArrivalCount.Add(1)
-		signal(s.cleanupNeeded)
-	}
-	return result, err
-}
-
 // checkAccount defers mail for an unknown address that the relay may have lost, and
 // that the next login creates again. That holds for chat after a restore, and always
 // for an address that the relay has issued, and for a slice, whose recipient has signed the address.

@@ -161,8 +161,6 @@ type Service struct {
 	// cleanups has the mailboxes whose deletion did not fit in its transaction.
 	cleanups ownerSet
 	fetches  chan fetchRecord
-	// refusedArrivalCount is what CheckRecipient has counted and runCleanups has not saved.
-	refusedArrivalCount atomic.Int64
 	// deletedBytes estimates what CollectPacks would free.
 	deletedBytes                               atomic.Int64
 	journalGrown, cleanupNeeded, slicesDeleted chan struct{}

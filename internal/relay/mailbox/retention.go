@@ -397,17 +397,13 @@ func (s *Service) deleteLeftovers(ctx context.Context, owner address.Address, no
 	return err
 }
 
-// runCleanups finishes long deletions, and saves the arrivals that CheckRecipient
-// has counted.
+// runCleanups finishes long deletions.
 func (s *Service) runCleanups(ctx context.Context) {
 	for {
 		select {
 		case <-s.cleanupNeeded:
 		case <-ctx.Done():
 			return
-		}
-		if count := s.refusedArrivalCount.Swap(0); count > 0 {
-			s.logError(ctx, "cannot count refused mail", s.store.UpdateWithin(ctx, cleanupDelay, func(tx *store.Tx) error { return s.addArrivals(tx, int(count)) }))
 		}
 		for _, owner := range s.cleanups.takeAll() {
 			s.logError(ctx, "cannot delete mail", s.deleteLeftovers(ctx, owner, s.expiryClock.Now()))
