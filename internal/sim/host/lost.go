@@ -40,7 +40,10 @@ func (h *Host) cancelOnLoss(ctx context.Context, domain string) (context.Context
 	ctx, cancel := context.WithCancel(ctx)
 	go func() {
 		defer cancel()
-		for clock.System().Sleep(ctx, lossPollInterval) == nil && !h.isRelayLost(domain) {
+		for clock.System().Sleep(ctx, lossPollInterval) == nil {
+			if h.isRelayLost(domain) {
+				return
+			}
 		}
 	}()
 	return ctx, cancel
