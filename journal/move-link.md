@@ -20,6 +20,7 @@ The old relay cannot send that user a chat message, and does not learn the new a
 - It appends a colon to the name of a quota root, which broke a link at the end of the line. Words now follow the link.
 - We expected a refused login to show on the message. The message stays pending, and only the log and the connectivity view have the text. A refused `MAIL` fails it with the text.
   Refusing every message would fail those that the app could send through its next relay, and refusing one may only hit a read receipt. So a minimal relay refuses three a day, and then the login.
+  Our first version closed the connection with that refusal. In 3 of 20 runs the app then failed to write its pipelined commands, and never read the reply.
 - It keeps a quota for a minute, so the link appears that much after the notice.
 
 Refusing a message that is delivered anyway would show the link before the closing date. We rejected that, because the user would see a false failure.
@@ -35,3 +36,6 @@ Refusing a message that is delivered anyway would show the link before the closi
 | A row, written when the notice is downloaded by a device or a subscriber, or the link is opened | Chosen. It takes one commit per account and notice. |
 
 A relay cannot read a Vostok user's list, so each acknowledgement has a flag for another address. Sending it only after the notice would miss the users who matter, who are offline.
+
+On 350,000 accounts, with the code of `e6016e46` and a load of about 130 on 32 cores, the notice took 16.6 s and a reminder 19.1 s, in one run each. The first census
+after a start took 10 to 14 s with these counts and 14 to 20 s without, so their cost is below the noise.

@@ -108,11 +108,12 @@ func TestDeltaChatSubscribesBeforeItsSignUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			relays := relaytest.Start(t, 2, relaytest.Options{})
-			bob := newDeltaChatUser(t, relays, 1, "Bob")
+			bob := newDeltaChatProfile(t, relays, "Bob")
+			// The debounce keeps each new list back until the test sends it, after the first SELECT.
+			bob.callMethod(nil, "set_config", "keyupdate_debounce", "3600")
+			bob.addTransport(findNode(t, relays, relays.Domain(1)))
 			chatID, expected := bob.subscribeToNotices(), []string{notice.FormatMissingAddress("relay1.test")}
 			bob.waitForTexts(chatID, expected...)
-			// The debounce keeps the new list back until the test sends it, after the first SELECT.
-			bob.callMethod(nil, "set_config", "keyupdate_debounce", "3600")
 			pair{relays: relays}.waitForNextVersion()
 			added := bob.addTransport(findNode(t, relays, relays.Domain(0)))
 			if sendsThroughOtherRelay {

@@ -48,3 +48,15 @@ func (s *session) refuseRetired(holder account.Account) error {
 	})
 	return err
 }
+
+var replyLogInAgain = newReply(421, "4.7.0 the address is retired; log in again")
+
+// refuseMessage ends the session only at the second MAIL. Delta Chat pipelines the
+// commands after the first, and reads no reply if it cannot write them.
+func (s *session) refuseMessage() error {
+	refusal := s.messageRefusal
+	if s.messageRefusal = replyLogInAgain; refusal == replyLogInAgain {
+		s.closeWith(refusal)
+	}
+	return refusal
+}

@@ -47,7 +47,7 @@ type session struct {
 	isClosing      bool
 	login          address.Address
 	malformedCount int
-	// messageRefusal, unless nil, answers MAIL and ends the session of a retired account. login is then empty.
+	// messageRefusal, unless nil, answers the next MAIL of a retired account. login is then empty.
 	messageRefusal *reply
 	// unreadCommand is a line that ended a sequence of BDAT commands, or "".
 	unreadCommand string
@@ -249,8 +249,7 @@ func (s *session) runMail(arguments string) error {
 	case !s.conn.HasTLS():
 		return replyNeedsTLS
 	case s.messageRefusal != nil:
-		s.closeWith(s.messageRefusal)
-		return nil
+		return s.refuseMessage()
 	case !s.isGreeted || s.transaction != nil:
 		return newReply(503, "5.5.1 MAIL must follow EHLO, RSET or a message")
 	case err != nil:
