@@ -2,6 +2,8 @@ package localnet
 
 import (
 	"errors"
+	"io"
+	"net"
 	"testing"
 	"time"
 )
@@ -22,5 +24,28 @@ func TestLostPacketDelaysItsSegment(t *testing.T) {
 		if delay := path.computeDelay(1); delay != expected {
 			t.Errorf("the delay at a loss of %v is %v, expected %v", loss, delay, expected)
 		}
+	}
+}
+
+func TestAttemptAtASilentRelayEndsWhenItsClientGivesUp(t *testing.T) {
+	listener, err := net.Listen("tcp", formatLoopback(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	var p proxy
+	p.links.update(&identifiedLink{1, LinkFault{Name: "relay", StallsOutput: true, StallTimeout: time.Hour}}, 0)
+	defer p.links.update(nil, 1)
+	go p.serveRoute(listener, route{Target: formatLoopback(0), Destination: "relay"})
+	client, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	if err := errors.Join(client.(*net.TCPConn).CloseWrite(), client.SetReadDeadline(time.Now().Add(time.Minute))); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := client.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("Read returned %v, expected the proxy to close the connection", err)
 	}
 }
