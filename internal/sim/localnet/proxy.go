@@ -117,7 +117,10 @@ func (p *proxy) forward(source *net.TCPConn, served route) {
 	if strings.HasPrefix(targetAddress, "127.") {
 		dialer.LocalAddr = chooseSourceAddress()
 	}
-	connection, err := dialer.Dial("tcp", targetAddress)
+	connection, err := net.Conn(nil), errLinkFault
+	if !p.links.separatesRegions(served) {
+		connection, err = dialer.Dial("tcp", targetAddress)
+	}
 	if err != nil {
 		// A silent relay gets many attempts, which must not keep their descriptors after the client has given up.
 		go func() {

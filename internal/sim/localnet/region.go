@@ -41,6 +41,15 @@ func (p RegionPath) computeDelay(byteCount int) time.Duration {
 	return p.Delay
 }
 
+// separatesRegions reports whether a partition keeps a new connection on served from being established.
+func (t *linkTable) separatesRegions(served route) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.ContainsFunc(t.links, func(link *activeLink) bool {
+		return link.Region != 0 && slices.Contains(served.Regions[:], link.Region)
+	})
+}
+
 // setRegions completes the route of a view, whose source is in region, or in none if that is 0.
 func (n *Network) setRegions(added route, region int) route {
 	if other := n.options.Regions.ByDomain[added.Relay]; region != 0 && other != region {

@@ -12,7 +12,8 @@ func TestRegionPartitionStallsOnlyRoutesThatLeaveOrEnterTheRegion(t *testing.T) 
 	var table linkTable
 	table.update(&identifiedLink{1, LinkFault{Region: 2}}, 0)
 	for regions, expected := range map[[2]int]bool{{1, 2}: true, {2, 3}: true, {1, 3}: false, {}: false} {
-		if isStalled := errors.Is(table.apply(route{Destination: "relay", Regions: regions}, false), errLinkFault); isStalled != expected {
+		if isStalled := errors.Is(table.apply(route{Destination: "relay", Regions: regions}, false), errLinkFault); isStalled != expected ||
+			table.separatesRegions(route{Regions: regions}) != expected {
 			t.Errorf("the route between the regions %v stalls: %v, expected %v", regions, isStalled, expected)
 		}
 	}
