@@ -49,8 +49,9 @@ func TestRetiredNodeAnswersOnlyItsSuccessorUntilItIsStopped(t *testing.T) {
 		return c.getNode(successor).Call(t.Context(), retired, callRetire, retirement{Reason: describeShrink(successor), MaxTerm: 1}, nil) == nil
 	})
 	// `node detach` on the successor stops it, and no other node.
-	c.waitUntil("only the third node counts as running", func() bool {
-		return slices.Equal(ListRunningPeers(t.Context(), Options{Membership: c.getNode(successor).GetMembership()}), []uint64{other})
+	c.waitUntil("only the third node is running", func() bool {
+		running := ListRunningPeers(t.Context(), Options{Membership: c.getNode(successor).GetMembership()})
+		return slices.Equal(running, []uint64{other}) && !c.getNode(retired).GetMembership().AwaitsStop
 	})
 	<-c.getNode(retired).Done()
 	if reason := c.getNode(other).GetMembership().Retirement; reason != "" {

@@ -14,7 +14,10 @@ import (
 // startRelayWithCopies returns a network in which the second relay is the witness of the first.
 func startRelayWithCopies(t *testing.T) *relaytest.Network {
 	t.Parallel()
-	return relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(index int, options *server.Options) { options.KeepsNoCopies = index > 0 }})
+	return relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(index int, options *server.Options) {
+		options.KeepsNoCopies = index > 0
+		options.WitnessTimeout = time.Minute // A busy machine must not make the witness look silent.
+	}})
 }
 
 // waitWithRetries also passes the backoffs that follow a timeout on a busy machine. Its jumps add up to less than a drain.
@@ -55,6 +58,23 @@ func TestChosenNameKeepsItsPasswordAcrossARestore(t *testing.T) {
 
 func TestRestoredRelayRecoversTheStatesOfItsAddresses(t *testing.T) {
 	relays := startRelayWithCopies(t)
+	checkRecoveryOfAddresses(t, relays, func() func() {
+		restore := backUpRelay(t, relays)
+		return func() { restore() }
+	})
+}
+
+func TestRolledBackRelayRecoversTheStatesOfItsAddresses(t *testing.T) {
+	r := &witnessedRelay{Network: startRelayWithCopies(t), t: t}
+	r.waitForNextGeneration()
+	checkRecoveryOfAddresses(t, r.Network, func() func() {
+		rollBack := r.copyDirectory()
+		return func() { rollBack(); r.Restart(0) }
+	})
+}
+
+// checkRecoveryOfAddresses starts and stops a drain and a forward between saveDisk and the call of its result.
+func checkRecoveryOfAddresses(t *testing.T, relays *relaytest.Network, saveDisk func() (restore func())) {
 	mover, forwarded, returned, unforwarded := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0)
 	target, sender := relays.CreateAccount(1), relays.CreateAccount(1)
 	drain := api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1}
@@ -65,7 +85,7 @@ func TestRestoredRelayRecoversTheStatesOfItsAddresses(t *testing.T) {
 		requireNoError(t, err)
 	}
 	setForward(unforwarded, target.Address.String())
-	restore := backUpRelay(t, relays)
+	restore := saveDisk()
 	_, err = relays.API().PutDrain(t.Context(), mover, drain)
 	requireNoError(t, err)
 	setForward(forwarded, target.Address.String())
