@@ -32,12 +32,14 @@ func (f *fixture) openMailbox(mailbox address.Address) (queryCount int) {
 	return f.queryCount
 }
 
-// waitForLease returns shortly after the next attempt of the first upload, when the longest backoff lies ahead.
-func (f *fixture) waitForLease() {
-	for leaseCount := f.getStatus(0).LeaseCount; f.getStatus(0).LeaseCount == leaseCount; {
-		time.Sleep(time.Minute)
-	}
+// skipFirstDay returns shortly after an attempt of each upload, when the longest backoff lies ahead.
+func (f *fixture) skipFirstDay() {
 	time.Sleep(time.Minute)
+	leaseCount := f.getStatus(0).LeaseCount
+	f.clock.Jump(25 * time.Hour)
+	if time.Sleep(2 * time.Minute); f.getStatus(0).LeaseCount == leaseCount {
+		f.t.Fatal("no attempt has followed the first day")
+	}
 }
 
 func TestDeferredRecipientIsReachedInTimeAfterTheFirstDay(t *testing.T) {
@@ -48,8 +50,7 @@ func TestDeferredRecipientIsReachedInTimeAfterTheFirstDay(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runFixture(t, func(t *testing.T, f *fixture) {
 				f.putDeferredUploads(1, 2, test.cause)
-				time.Sleep(25 * time.Hour)
-				if f.waitForLease(); test.restarted {
+				if f.skipFirstDay(); test.restarted {
 					f.stop()
 					f.start()
 				}
@@ -64,14 +65,14 @@ func TestDeferredRecipientIsReachedInTimeAfterTheFirstDay(t *testing.T) {
 
 func TestDeletedAccountCostsOneQueryPerPollForAllUploads(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		const uploadCount, duration = 5, 12 * time.Hour
+		const uploadCount, duration = 5, 2 * time.Hour
 		f.putDeferredUploads(uploadCount, 1, api.CauseNoMailbox)
-		time.Sleep(25 * time.Hour)
+		f.skipFirstDay()
 		leaseCount, queryCount := f.getStatus(0).LeaseCount, f.openMailbox("")
 		time.Sleep(duration)
 		leaseCount, queryCount = f.getStatus(0).LeaseCount-leaseCount, f.openMailbox("")-queryCount
-		if maxLeases, maxQueries := int(duration/maxRetryDelay), int(duration/mailboxPollInterval); leaseCount > maxLeases || queryCount > maxQueries {
-			t.Errorf("%v took %d leases per upload and %d queries, expected at most %d and %d", duration, leaseCount, queryCount, maxLeases, maxQueries)
+		if expected := int(duration / mailboxPollInterval); leaseCount != 0 || queryCount != expected {
+			t.Errorf("%v took %d leases per upload and %d queries, expected 0 and %d", duration, leaseCount, queryCount, expected)
 		}
 	})
 }
