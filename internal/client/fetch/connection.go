@@ -133,6 +133,7 @@ func (c *connection) updateWatchdog() {
 func (c *connection) acquireWriter(ctx context.Context) (release func(), err error) {
 	select {
 	case c.writeToken <- struct{}{}:
+		c.socket.BeginRequest()
 		return func() { <-c.writeToken }, nil
 	case <-c.closed:
 		return nil, c.err

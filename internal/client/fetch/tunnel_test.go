@@ -1,15 +1,19 @@
 package fetch
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httptrace"
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/watchdog"
 	"example.org/vostok/internal/format/record"
 )
 
@@ -38,6 +42,21 @@ func TestRecordWriteResentAfterSessionFailureReportsNoConflict(t *testing.T) {
 		expectCode(api.CodeConflict)
 		tunnels.Add(startScriptedSession(t, "XVOSTOK", 1, exchange{`XVOSTOK API "POST"`, ""}))
 		expectCode(api.CodeUnavailable)
+	})
+}
+
+func TestRetriesDoNotKeepASilentSessionOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		session, started := startScriptedSession(t, "XVOSTOK", 1), time.Now()
+		var err error
+		for attempt := 0; attempt < 10 && !errors.Is(err, watchdog.ErrSilent); attempt++ {
+			ctx, cancel := context.WithTimeout(t.Context(), watchdog.Timeout*2/5)
+			_, _, err = session.callAPI(ctx, RouteAsync, http.MethodPost, "/query", []byte("{}"))
+			cancel()
+		}
+		if elapsed := time.Since(started); !errors.Is(err, watchdog.ErrSilent) || elapsed > watchdog.Timeout+time.Second {
+			t.Errorf("the error after %v is %v, expected %v after %v", elapsed, err, watchdog.ErrSilent, watchdog.Timeout)
+		}
 	})
 }
 

@@ -34,6 +34,8 @@ type Connection struct {
 	timer *time.Timer
 	// isArmed is set while the peer owes a reply.
 	isArmed bool
+	// isPipelined is set from a request that follows an unanswered one until the next read.
+	isPipelined bool
 	// flushedAt is when the written bytes have arrived at the latest.
 	flushedAt time.Time
 	isExpired bool
@@ -81,12 +83,21 @@ func (c *Connection) SetArmed(isArmed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if isArmed && !c.isArmed {
-		c.flushedAt = time.Time{}
+		c.flushedAt, c.isPipelined = time.Time{}, false
 		c.timer.Reset(Timeout)
 	} else if !isArmed {
 		c.timer.Stop()
 	}
 	c.isArmed = isArmed
+}
+
+// BeginRequest must precede each request on a connection that pipelines. If the peer still owes
+// a reply, writes count as no progress until it sends something: a socket buffer accepts
+// them from a client whose peer is dead, too.
+func (c *Connection) BeginRequest() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isPipelined = c.isArmed
 }
 
 // CloseAfter closes the connection unless Run is called within delay.
@@ -98,6 +109,7 @@ func (c *Connection) Drop() {
 	c.Close()
 }
 
+// recordProgress takes a writtenSize of 0 for a read.
 func (c *Connection) recordProgress(writtenSize int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -108,7 +120,9 @@ func (c *Connection) recordProgress(writtenSize int) {
 	allowance := max(c.flushedAt.Sub(now), 0) + time.Duration(writtenSize)*time.Second/minRate
 	allowance = min(allowance, maxBufferedSize/minRate*time.Second)
 	c.flushedAt = now.Add(allowance)
-	c.timer.Reset(Timeout + allowance)
+	if c.isPipelined = c.isPipelined && writtenSize > 0; !c.isPipelined {
+		c.timer.Reset(Timeout + allowance)
+	}
 }
 
 func (c *Connection) Read(buffer []byte) (int, error) {
