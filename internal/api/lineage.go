@@ -2,8 +2,12 @@ package api
 
 import "slices"
 
-// MaxEpochCount is the number of epochs that a relay remembers. A Lineage also has its origin.
-const MaxEpochCount, MaxLineageLength = 64, MaxEpochCount + 1
+const (
+	// MaxEpochCount is the number of epochs that a relay remembers.
+	MaxEpochCount = 64
+	// MaxLineageLength includes the origin.
+	MaxLineageLength = MaxEpochCount + 1
+)
 
 // originEpoch marks the element with the origin. No relay selects it, because it is even.
 const originEpoch Epoch = 1 << 63
