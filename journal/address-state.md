@@ -39,4 +39,7 @@ A stock relay can give no proof, so the device goes on fetching it, and sends it
 The last fetch at first gave the old password to a server that had failed the proof, and retried a dead domain daily without one. It now asks for the proof before each login.
 Skipping that fetch for every address would lose mail at a relay that cannot give a proof, so the rule needs the address's flag and a password that has an order key.
 
-What remains: a device that has not learned of the move logs in, since a relay that has lost a current account can prove nothing either. A domain that changes hands during the 30 days is not noticed, and a stock relay's domain stays a fallback for submissions while it is fetched.
+A sibling that had not learned of the move logged in first. It cannot ask its current relay for a proof, which a relay that has lost the account could not give either. After 30 days
+without the account record, it now reads that from the record relays before any login. The test of that found a second path: `run` downloaded the fetched IDs of a closing mailbox beside the last fetch.
+
+What remains: such a sibling still logs in if no record relay answers, and so does a device without a lease that asks a retired holder for its evidence. A domain that changes hands during the 30 days is not noticed, and a stock relay's domain stays a fallback for submissions while it is fetched.

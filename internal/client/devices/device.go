@@ -242,7 +242,8 @@ func (c *Service) linkDevicesOnAllMailboxes(ctx context.Context) {
 	c.LogFailure(ctx, "link devices", err)
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for _, mailbox := range mailboxes {
+	// Only the last fetch logs in to a closing mailbox, after its relay's proof.
+	for _, mailbox := range slices.DeleteFunc(mailboxes, func(mailbox store.Mailbox) bool { return mailbox.Closing }) {
 		requests.Go(func() {
 			_, _, err := c.ApplyDeviceLinks(ctx, mailbox)
 			c.LogFailure(ctx, "link devices", err)

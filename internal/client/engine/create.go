@@ -97,7 +97,7 @@ func Open(directory string, options profile.Options) (*Client, error) {
 	if err := c.Store.View(context.Background(), c.Load); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	_, err = c.Records.ExpireDrains(context.Background())
+	_, err = c.Records.ExpireKnownDrains(context.Background())
 	c.LogFailure(context.Background(), "expire drains", err) // A full disk must not prevent reading.
 	return c, nil
 }

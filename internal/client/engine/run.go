@@ -31,6 +31,8 @@ func (c *Client) Run(ctx context.Context) error {
 	defer workers.Wait()
 	workerContext, stopWorkers := context.WithCancel(ctx)
 	defer stopWorkers()
+	_, err := c.Records.ExpireDrains(ctx)
+	c.LogFailure(ctx, "expire drains", err)
 
 	steps := c.listSteps(&workers)
 	tasks := make([]*profile.Task, len(steps))
@@ -39,7 +41,7 @@ func (c *Client) Run(ctx context.Context) error {
 		workers.Go(func() { tasks[index].Run(workerContext) })
 	}
 	followers := make(map[store.Mailbox]*follower)
-	err := c.Store.Watch(ctx, func(topics store.Topics) error {
+	err = c.Store.Watch(ctx, func(topics store.Topics) error {
 		if topics&store.TopicOther != 0 {
 			if err := c.Devices.CheckDeviceLinked(ctx); err != nil {
 				return err

@@ -126,6 +126,8 @@ func (c *Client) checkRemovalBeforeSubmission(ctx context.Context) error {
 
 // checkRemoval reads the account record, and returns ErrDeviceRemoved if this device is removed.
 func (c *Client) checkRemoval(ctx context.Context) error {
+	_, err := c.Records.ExpireDrains(ctx)
+	c.LogFailure(ctx, "expire drains", err)
 	c.readAccountRecord(ctx)
 	return c.Devices.CheckDeviceLinked(ctx)
 }

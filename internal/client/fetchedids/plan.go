@@ -69,7 +69,8 @@ func (s snapshot) isClosing(owner address.Address) bool {
 func (s snapshot) planDownloads() (due []store.Mailbox, next time.Time) {
 	for _, mailbox := range s.mailboxes {
 		stored := s.state[mailbox.Address]
-		if stored == nil || !s.isWorking[mailbox.Address] {
+		// Only the last fetch logs in to a closing mailbox, after its relay's proof.
+		if stored == nil || !s.isWorking[mailbox.Address] || mailbox.Closing {
 			continue
 		}
 		// The UID also lags while a sibling has yet to acknowledge.

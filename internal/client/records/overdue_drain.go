@@ -12,9 +12,14 @@ import (
 	"example.org/vostok/internal/client/store"
 )
 
-// ExpireDrains precedes the first connection to a removed address after the device may have
-// been away. It reports whether it has changed a drain.
+// ExpireDrains precedes the first login after the device may have been away. It reports whether it has changed a drain.
 func (c *Service) ExpireDrains(ctx context.Context) (hasChanged bool, _ error) {
+	c.LogFailure(ctx, "read account record", c.readAfterAbsence(ctx))
+	return c.ExpireKnownDrains(ctx)
+}
+
+// ExpireKnownDrains is ExpireDrains without the network.
+func (c *Service) ExpireKnownDrains(ctx context.Context) (hasChanged bool, _ error) {
 	hasChanged, err := profile.Read(c.Profile, func(tx *store.Tx) (bool, error) {
 		stored, err := LoadAccount(tx)
 		if err != nil {

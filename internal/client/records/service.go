@@ -9,4 +9,6 @@ import (
 // Service is safe for concurrent use.
 type Service struct {
 	*profile.Profile
+
+	absence absenceCheck
 }

@@ -1,0 +1,65 @@
+package records
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
+)
+
+// longAbsence is the length of a drain. A sibling may have left the device's relays that long ago, and
+// their domains may have other owners, who must get neither the password nor the recipients of its mail.
+const longAbsence = 30 * 24 * time.Hour
+
+// absenceCheck makes concurrent callers wait for one read.
+type absenceCheck struct {
+	mutex  sync.Mutex
+	readAt time.Time
+}
+
+// getLastRecordRequest returns the zero time if the device has never asked for the account record.
+func getLastRecordRequest(a *announce.Account) (last time.Time) {
+	for _, known := range a.Progress.Copies {
+		if known.At.After(last) {
+			last = known.At
+		}
+	}
+	return last
+}
+
+// readAfterAbsence merges the account record from the record relays, without a login, if the device has
+// siblings and has not asked for it within longAbsence. A relay's failure is no error.
+func (c *Service) readAfterAbsence(ctx context.Context) error {
+	c.absence.mutex.Lock()
+	defer c.absence.mutex.Unlock()
+	if c.Clock.Now().Sub(c.absence.readAt).Abs() < longAbsence {
+		return nil
+	}
+	a, err := c.ReadAccount()
+	if err != nil {
+		return err
+	}
+	last, hosts := getLastRecordRequest(a), slices.DeleteFunc(slices.Clone(a.State.ListRecordRelays()), func(host string) bool {
+		return slices.ContainsFunc(a.State.ListAddresses(), func(own profile.Address) bool { return own.Domain() == host })
+	})
+	if last.IsZero() || c.GetCorrectedTime(a).Sub(last) < longAbsence || !a.State.HasSiblings() || len(hosts) == 0 {
+		return nil
+	}
+	results, err := c.NewRecordProxy().mergeCopies(ctx, a, hosts, nil)
+	if err != nil || ctx.Err() != nil {
+		return err
+	}
+	c.absence.readAt = c.Clock.Now()
+	return c.UpdateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
+		for _, result := range results {
+			if result.State != nil && stored.State.Merge(result.State) {
+				tx.NotifyWatcher()
+			}
+		}
+		return nil
+	})
+}
