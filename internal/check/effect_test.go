@@ -101,6 +101,18 @@ func TestUpdateThatStillWaitsForLostRecordRelaysIsNotJudged(t *testing.T) {
 	}
 }
 
+func TestMessageThatALostRelayNeverTookIsNotJudged(t *testing.T) {
+	checker := New(fixedPlan{[]uint32{alice, bob, carol}}, Options{})
+	for _, event := range (events{goOnline(0, bob, 0), {Kind: history.ChatSent, At: time.Minute, User: alice, Peer: bob, Message: 1}, auditDevice(bob, 0)}) {
+		checker.Add(event)
+	}
+	checker.SetLostHosts(func(uint32) bool { return false }, []string{"a.test"})
+	summary := checker.Finish()
+	if requireVerdict(t, summary, ""); summary.Counters[CounterChatNotJudged] != 1 {
+		t.Errorf("the counters are %v, expected one message without a verdict", summary.Counters)
+	}
+}
+
 func TestUserWhomTheAuditSkippedIsNotJudged(t *testing.T) {
 	summary := judgeEvents(append(moveAlice(),
 		history.Event{Kind: history.ChatSent, At: time.Minute, User: alice, Peer: bob, Message: 1}, history.Event{Kind: history.AuditSkipped, At: auditTime, User: bob}))

@@ -362,6 +362,8 @@ func (d *delivery) judge(actual time.Duration, due deadline) outcome {
 	switch {
 	case actual <= d.start+reachTimeout:
 		return outcome{}
+	case actual == forever && d.isOnLostHost():
+		return outcome{isUnjudged: true, due: due.at}
 	case actual != forever && actual > due.at && actual-due.at <= d.options.TimeoutSkew &&
 		d.isDisturbed(slices.Concat(d.listRelays(), d.sender.recordRelays), interval{d.start, due.at}):
 		return outcome{exemption: "late_real_time_timeouts"}

@@ -240,7 +240,9 @@ func (h *Host) auditMailboxes(ctx context.Context, user int) error {
 	required, optional := h.splitAccounts(user, accounts)
 	if len(optional) > 0 {
 		for _, announcer := range h.users.ListAnnouncers(user) {
-			missingAnnouncers[uint32(announcer)] = true
+			if !h.hasUsedLostRelay(announcer) {
+				missingAnnouncers[uint32(announcer)] = true
+			}
 		}
 	}
 	for index, account := range slices.Concat(required, optional) {

@@ -33,7 +33,7 @@ func listNotes(settings *scenario.Scenario) []string {
 	if share := settings.Audit.ApplyShare; share < 1 {
 		notes = append(notes, fmt.Sprintf("Every offline user's current mailboxes were read over IMAP after the window. "+
 			"%.4g%% of these users, and all who were sent chat, then applied their updates with a real client. "+
-			"The former mailbox of any other user was skipped if the current ones had an update from every contact who moved.", 100*share))
+			"The former mailbox of any other user was skipped if the current ones had an update from every contact who moved and lost no relay.", 100*share))
 	}
 	if limit := settings.Audit.ApplyTime; limit.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("Further offline users ran a real client on one device, as many as fitted into an audit of %v. "+
