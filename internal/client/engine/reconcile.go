@@ -113,7 +113,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		{"move automatically", store.TopicOther, (&autoMover{Client: c}).reconcile},
 		{"drain addresses", store.TopicOther, withoutForce(c.Drains.ReconcileDrains)},
 		{"write locator record", store.TopicOther, withoutForce(c.Records.ReconcileLocator)},
-		{"look up contacts", store.TopicOther | store.TopicLookup | store.TopicContact, c.Lookups.NewWatcher(workers).Reconcile},
+		{"look up contacts", store.TopicOther | store.TopicLookup, c.Lookups.NewWatcher(workers).Reconcile},
 		{"copy fetched IDs", store.TopicOther | store.TopicSiblings, c.reconcileFetchedIDs},
 		{"delete expired messages", store.TopicChat, c.deleteExpiredMessages},
 		{"verify kept mail", store.TopicChat, c.retryUnverifiedMail},

@@ -58,7 +58,7 @@ func (s *Service) reconcile(ctx context.Context, watcher *Watcher) (next time.Ti
 	}
 	causes, lookups, err := s.listCauses(ctx)
 	if err == nil {
-		err = watcher.update(causes)
+		err = watcher.update(ctx, causes)
 	}
 	if err != nil {
 		return time.Time{}, err

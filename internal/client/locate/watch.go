@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/client/profile"
@@ -27,8 +28,12 @@ type Watcher struct {
 	watches map[profile.Fingerprint]watch
 	// ownVersion is that of the user's list. A change may have left the relay that has the watches.
 	ownVersion uint32
+	// hasChat means that a message waits for an unreached contact.
+	hasChat bool
 	// changesReadAt is the time of the last lookup of all changed records, or of the first lookup while nothing was watched.
 	changesReadAt time.Time
+	// isScheduled means that the next call of Reconcile is early enough for any notification.
+	isScheduled atomic.Bool
 }
 
 // watch is the last lookup of an unreached contact.
@@ -46,13 +51,16 @@ func (s *Service) NewWatcher(workers *sync.WaitGroup) *Watcher {
 }
 
 // Reconcile makes the lookups that are due, and returns when the next is, or zero. From the first call
-// until its ctx ends, each notification of a relay notifies store.TopicLookup.
+// until its ctx ends, a notification of a relay notifies store.TopicLookup.
 func (w *Watcher) Reconcile(ctx context.Context) (time.Time, error) {
 	w.started.Do(func() {
 		events := w.service.Tunnels.Watches.Subscribe()
 		w.workers.Go(func() { w.forwardEvents(ctx, events) })
 	})
-	return w.service.reconcile(ctx, w)
+	w.isScheduled.Store(false)
+	next, err := w.service.reconcile(ctx, w)
+	w.isScheduled.Store(err == nil && !w.hasChat && !w.getNextChangeTime().IsZero())
+	return next, err
 }
 
 func (w *Watcher) forwardEvents(ctx context.Context, events <-chan struct{}) {
@@ -68,13 +76,15 @@ func (w *Watcher) forwardEvents(ctx context.Context, events <-chan struct{}) {
 		case <-ctx.Done():
 			return
 		case <-events:
-			task.Wake()
+			if !w.isScheduled.Load() {
+				task.Wake()
+			}
 		}
 	}
 }
 
 // update applies the notifications, and forgets the watches that are lost, outdated or no longer needed.
-func (w *Watcher) update(causes lookupCauses) error {
+func (w *Watcher) update(ctx context.Context, causes lookupCauses) error {
 	if w == nil {
 		return nil
 	}
@@ -87,6 +97,7 @@ func (w *Watcher) update(causes lookupCauses) error {
 	for _, key := range keys {
 		isChanged[key] = true
 	}
+	w.hasChat = len(causes.hasChat) > 0
 	isLost, w.ownVersion = isLost || w.ownVersion != a.State.Version(), a.State.Version()
 	for contact, last := range w.watches {
 		last.isComplete, last.isChanged = last.isComplete && !isLost, last.isChanged || isChanged[last.key]
@@ -96,7 +107,10 @@ func (w *Watcher) update(causes lookupCauses) error {
 		_, isUnreached := causes.numbers[contact]
 		return !isUnreached
 	})
-	return w.service.Store.View(context.Background(), func(tx *store.Tx) error {
+	if len(w.watches) == 0 {
+		return nil
+	}
+	return w.service.Store.View(ctx, func(tx *store.Tx) error {
 		for fingerprint, last := range w.watches {
 			contact, _, err := tx.GetContact(fingerprint)
 			if err != nil {

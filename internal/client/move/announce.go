@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -292,9 +291,8 @@ func (p *pass) saveIfChanged(ctx context.Context) error {
 func (p *pass) save(ctx context.Context) error {
 	return p.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
 		a.State.Merge(p.account.State)
-		unreached := p.evidence.Unreached
-		if p.evidence.Record(a, p.assessment, now); !maps.EqualFunc(p.evidence.Unreached, unreached, time.Time.Equal) {
-			tx.Notify(store.TopicLookup)
+		if p.evidence.Record(a, p.assessment, now); len(p.evidence.Unreached) > 0 {
+			tx.Notify(store.TopicLookup) // One of them may be new, or have a new certificate.
 		}
 		for _, contact := range p.evidence.Lookups {
 			if err := tx.RequestLookup(contact); err != nil {
