@@ -220,8 +220,9 @@ func TestPartitionCutsDevicesOff(t *testing.T) {
 	if reached := result.Timeline.ContactsReached; int64(len(reached))*result.Timeline.IntervalSeconds < 100 || result.FaultsFired["relay_partition"] < 2 || result.FaultyChatLatency.Count == 0 {
 		t.Errorf("contacts were reached in the seconds %v, with the faults %v and the latency %+v", reached, result.FaultsFired, result.FaultyChatLatency)
 	}
-	if effect := result.FaultResults[0]; effect.FiredCount != 1 || effect.AffectedUsers == 0 {
-		t.Errorf("the result of the first fault is %+v, expected that it fired once and delayed users", effect)
+	// The partitions end together, so a delay can count for either.
+	if first, second := result.FaultResults[0], result.FaultResults[1]; first.FiredCount != 1 || first.AffectedUsers+second.AffectedUsers == 0 {
+		t.Errorf("the faults' results are %+v and %+v, expected that the first fired once, and that they delayed users", first, second)
 	}
 	if result.Operations["commits"] == 0 || len(result.Phases) < 3 || result.Phases[len(result.Phases)-1].Name != report.PhaseAudit {
 		t.Errorf("the operations are %v and the phases %+v", result.Operations, result.Phases)
