@@ -32,6 +32,7 @@ const (
 	masterProgram   = "/usr/lib/postfix/sbin/master"
 	dovecotProgram  = "/usr/sbin/dovecot"
 	opendkimProgram = "/usr/sbin/opendkim"
+	nginxProgram    = "/usr/sbin/nginx"
 	dkimSelector    = "opendkim"
 )
 
@@ -40,7 +41,8 @@ var configTemplates embed.FS
 
 // CheckRequirements returns an error that says why Start cannot work here, or nil.
 func CheckRequirements() error {
-	for _, program := range []string{postfixProgram, masterProgram, dovecotProgram, "/usr/lib/dovecot/imap", "/usr/lib/dovecot/lmtp", opendkimProgram} {
+	for _, program := range []string{postfixProgram, masterProgram, dovecotProgram, "/usr/lib/dovecot/imap", "/usr/lib/dovecot/lmtp", opendkimProgram,
+		nginxProgram, "/usr/lib/nginx/modules/ngx_stream_module.so"} {
 		if _, err := os.Stat(program); err != nil {
 			return fmt.Errorf("%s is not installed: run .ci/install-mail-servers", program)
 		}
@@ -65,6 +67,8 @@ type Options struct {
 	IsReceiverOnly bool
 	// IsUnfiltered leaves out the rate limit and the encryption check of submission.
 	IsUnfiltered bool
+	// HasNginx makes the HTTPS port serve IMAP and submission too.
+	HasNginx bool
 	// SignatureSeconds is the validity of its DKIM signatures. 0 means no expiry.
 	SignatureSeconds int
 	// MaxLifetime, unless 0, ends Postfix even if Close is never called. The other
@@ -89,10 +93,10 @@ type Relay struct {
 // templateData is the input of the files in config.
 type templateData struct {
 	Options
-	Node                                 network.Node
-	Directory                            string
-	Selector                             string
-	MilterPort, FilterPort, ReinjectPort int
+	Node                                          network.Node
+	Directory                                     string
+	Selector                                      string
+	MilterPort, FilterPort, ReinjectPort, WebPort int
 }
 
 // Start returns once all servers listen. They keep their files in a new
@@ -124,11 +128,19 @@ func (r *Relay) startServers(ctx context.Context, options Options) (err error) {
 	if data.FilterPort, err = r.serveFilter(data.ReinjectPort); err != nil {
 		return err
 	}
-	data.Node = r.Node
-	if err := errors.Join(r.writeKeys(options), r.writeConfiguration(data)); err != nil {
+	if err := r.writeKeys(options); err != nil {
 		return err
 	}
-	if err := r.serveWeb(); err != nil {
+	if data.WebPort, err = r.serveWeb(); err != nil {
+		return err
+	}
+	if r.Node.HTTPSPort = data.WebPort; options.HasNginx {
+		if r.Node.HTTPSPort, err = testnet.ReservePort(); err != nil {
+			return err
+		}
+	}
+	data.Node = r.Node
+	if err := r.writeConfiguration(data); err != nil {
 		return err
 	}
 	// The check creates the queue directories with the right owners.
@@ -140,14 +152,19 @@ func (r *Relay) startServers(ctx context.Context, options Options) (err error) {
 	if options.MaxLifetime > 0 {
 		master = append(master, "-e", strconv.Itoa(int(options.MaxLifetime.Seconds())))
 	}
-	for _, server := range []struct {
+	type serverCommand struct {
 		port    int
 		command []string
-	}{
+	}
+	servers := []serverCommand{
 		{data.MilterPort, []string{opendkimProgram, "-f", "-x", r.resolvePath("config/opendkim.conf")}},
 		{r.Node.IMAPPort, []string{dovecotProgram, "-F", "-c", r.resolvePath("config/dovecot.conf")}},
 		{r.Node.SMTPPort, master},
-	} {
+	}
+	if options.HasNginx {
+		servers = append(servers, serverCommand{r.Node.HTTPSPort, []string{nginxProgram, "-e", "stderr", "-c", r.resolvePath("config/nginx.conf")}})
+	}
+	for _, server := range servers {
 		started, err := startProcess(server.command, r.resolvePath("output.log"))
 		if err != nil {
 			return err
@@ -206,19 +223,18 @@ func (r *Relay) writeConfiguration(data templateData) error {
 }
 
 // serveWeb answers every HTTPS request with status 404.
-func (r *Relay) serveWeb() error {
+func (r *Relay) serveWeb() (port int, err error) {
 	certificate, err := tls.LoadX509KeyPair(r.resolvePath("certificate.pem"), r.resolvePath("key.pem"))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	listener, err := tls.Listen("tcp", formatLoopback(0), &tls.Config{Certificates: []tls.Certificate{certificate}})
 	if err != nil {
-		return err
+		return 0, err
 	}
-	r.Node.HTTPSPort = listener.Addr().(*net.TCPAddr).Port
 	r.web = &http.Server{Handler: http.NotFoundHandler(), ErrorLog: log.New(io.Discard, "", 0)}
 	go r.web.Serve(listener) //nolint:errcheck // It ends with ErrServerClosed.
-	return nil
+	return listener.Addr().(*net.TCPAddr).Port, nil
 }
 
 // Stop ends all servers, and keeps their files.
