@@ -84,6 +84,8 @@ func createRelays(b *testing.B, count int, replicated ...string) *localnet.Netwo
 	for index := range count {
 		options.Domains = append(options.Domains, buildLogin(index, 0).Address.Domain())
 	}
+	// Each upload creates an account that does not stay connected.
+	options.Configure = func(config *server.Config) { config.Limits.AccountsPerConnection = 1000 }
 	options.Seed = func(ctx context.Context, config server.Config) error {
 		return seedAccounts(ctx, config, slices.Index(options.Domains, config.Domain), ownerCount+1)
 	}

@@ -104,7 +104,9 @@ func (g *Gate) SetLimits(limits Limits) {
 	g.signUps.SetAmount(limits.SignUpsPerHour)
 	g.failedLogins.SetAmount(limits.FailedLoginsPerHour)
 	g.connections.setLimit(limits.Connections)
-	g.limits.Store(&limits)
+	if previous := g.limits.Swap(&limits); previous != nil && limits.Connections > previous.Connections {
+		g.overloadedAt.Store(nil) // The new limit has not been reached.
+	}
 }
 
 // LimitError is a refusal by a rate limit. It matches account.ErrLimited, and its

@@ -144,6 +144,13 @@ func TestOverloadByStrangersIsReportedAndLeavesTheCapacity(t *testing.T) {
 	if freeCount := relays.GetStatus(0).FreeAccounts; freeCount != 2*connectionLimit || !hasProblem(t, relays, "limit of 5 connections") {
 		t.Errorf("the relay advertises %d accounts, expected %d and a report of the overload", freeCount, 2*connectionLimit)
 	}
+	path := filepath.Join(relays.Config(0).Directory, server.ConfigFileName)
+	original, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(original), "\nconnections = 5\n", "\nconnections = 50\n", 1)), 0o600))
+	if _, err := relays.Server(0).ReloadLimits(); err != nil || hasProblem(t, relays, "connections") {
+		t.Errorf("the reload returned %v, expected no error, and no report that the raised limit was reached", err)
+	}
 }
 
 func TestReloadAppliesValidLimitsAndKeepsConnections(t *testing.T) {
@@ -186,5 +193,9 @@ func TestReloadAppliesValidLimitsAndKeepsConnections(t *testing.T) {
 	requireNoError(t, reload("message_bytes = 52428800", "message_bytes = 9", "drain = '30d'", "drain = '31d'"))
 	if !strings.Contains(log.String(), "limits.message_bytes, retention") {
 		t.Error("the log does not name the options that need a restart")
+	}
+	requireNoError(t, reload("memory_bytes = 0", "memory_bytes = 1073741824"))
+	if !strings.Contains(log.String(), "limits.memory_bytes") {
+		t.Error("the log does not say that a part of memory_bytes needs a restart")
 	}
 }

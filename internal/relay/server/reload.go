@@ -47,6 +47,10 @@ func listUnappliedOptions(started, loaded Config) (options []string) {
 	if loaded.Limits.MessageBytes != started.Limits.MessageBytes {
 		options = append(options, "limits.message_bytes")
 	}
+	// Only the connections and the heap limit follow it at once.
+	if loaded.Limits.MemoryBytes != started.Limits.MemoryBytes {
+		options = append(options, "limits.memory_bytes (for buffers and caches)")
+	}
 	loaded.Limits = started.Limits
 	for field, value := range reflect.ValueOf(started).Fields() {
 		// The formatted values do not tell an empty list from a missing one.
