@@ -73,6 +73,13 @@ func printStatus(w io.Writer, status client.Status) {
 	if count := len(status.Pending) - maxListedContacts; count > 0 {
 		printField("Pending", "%d more; 'vostok status --json' lists all", count)
 	}
+	for _, join := range status.PendingJoins {
+		description := cmp.Or(join.Name, join.Contact.String()) + " has not answered your use of their invite link"
+		if join.Group != "" {
+			description += " to " + join.GroupName
+		}
+		printField("Joining", "%s", terminal.EscapeLine(description))
+	}
 	for _, drain := range status.Drains {
 		description := drain.Address.String()
 		if !drain.EndsAt.IsZero() {

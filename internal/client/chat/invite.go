@@ -135,7 +135,22 @@ func (c *Service) Join(ctx context.Context, text string) (Invitation, error) {
 	}
 	_, err = c.SubmitHandshakes(ctx)
 	c.LogFailure(ctx, "submit messages", errors.Join(err, c.Hooks.SubmitOutgoing(ctx)))
-	return Invitation{Contact: link.Fingerprint, Name: profile.NormalizeName(link.Name), Group: link.Group, GroupName: profile.NormalizeName(link.GroupName)}, nil
+	return describeLink(link), nil
+}
+
+func describeLink(link invitation.Link) Invitation {
+	return Invitation{Contact: link.Fingerprint, Name: profile.NormalizeName(link.Name), Group: link.Group, GroupName: profile.NormalizeName(link.GroupName)}
+}
+
+// ListPendingJoins returns the accepted links whose inviter has not yet sent their key.
+func ListPendingJoins(tx *store.Tx) (pending []Invitation, err error) {
+	handshakes, err := tx.ListHandshakes()
+	for _, handshake := range handshakes {
+		if link, err := invitation.Parse(handshake.Link); err == nil && !slices.Contains(pending, describeLink(link)) {
+			pending = append(pending, describeLink(link))
+		}
+	}
+	return pending, err
 }
 
 // queueJoinRequest sends the token of link to the inviter, who is a contact.

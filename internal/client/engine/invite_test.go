@@ -96,3 +96,20 @@ func TestInviteLinkOutlivesItsRelayUnlessItIsWithdrawn(t *testing.T) {
 		})
 	}
 }
+
+func TestStatusListsAJoinUntilTheInviterAnswers(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
+	link, err := alice.GetInviteLink("")
+	requireNoError(t, err)
+	joined, err := bob.Join(t.Context(), link)
+	requireNoError(t, err)
+	if status, err := bob.GetStatus(t.Context()); err != nil || len(status.PendingJoins) != 1 || status.PendingJoins[0] != joined {
+		t.Errorf("GetStatus has the joins %+v and the error %v, expected %+v", status.PendingJoins, err, joined)
+	}
+	exchangeMail(alice, bob)
+	if status, err := bob.GetStatus(t.Context()); err != nil || len(status.PendingJoins) != 0 {
+		t.Errorf("GetStatus has the joins %+v and the error %v, expected none", status.PendingJoins, err)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/automove"
+	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/drains"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/move"
@@ -62,6 +63,8 @@ type Status struct {
 	// the update or a message. WaitUntilServed leaves both empty.
 	Relays  []RelayStatus    `json:"relays,omitempty"`
 	Pending []PendingContact `json:"pending,omitempty"`
+	// PendingJoins are the accepted invite links whose inviter has not answered. Only GetStatus sets it.
+	PendingJoins []chat.Invitation `json:"pending_joins,omitempty"`
 }
 
 // WaitReason says what a change of the relay list is waiting for.
@@ -149,6 +152,9 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 		return c.GetStatus(ctx)
 	}
 	status.Problem, status.SecondAddressRelays = cmp.Or(c.describeDiskProblem(), status.Problem), secondAddressRelays
+	if status.PendingJoins, err = profile.Read(c.Profile, chat.ListPendingJoins); err != nil {
+		return Status{}, err
+	}
 	status.Pending, err = profile.Read(c.Profile, func(tx *store.Tx) ([]PendingContact, error) { return listPendingContacts(tx, view) })
 	return status, err
 }
