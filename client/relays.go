@@ -63,3 +63,9 @@ func (c *Client) AddSuggestedAddress(ctx context.Context) (ChangeResult, error) 
 func (c *Client) DescribeUnreachableRelay() (string, error) {
 	return c.device.DescribeUnreachableRelay()
 }
+
+// TrustRelayKey replaces the key that this device expects of a relay with a self-signed certificate, which
+// is the first that it has seen. key is the SHA-256 digest of the SubjectPublicKeyInfo, in hexadecimal.
+func (c *Client) TrustRelayKey(relay, key string) error {
+	return c.device.TrustRelayKey(relay, key)
+}

@@ -24,7 +24,8 @@ before a move. A withdrawal just ends the writes. The device that made the link 
 ## Port 443
 
 Racing both ports after 250 ms, as for two IP addresses, would double the handshakes of an overloaded relay. The second attempt therefore
-starts early only if the mail port has not even accepted the connection. A stock relay's nginx routes by the offered ALPN
+starts early only if the mail port has not even accepted the connection. Otherwise it starts after 1.5 s. With 5 s, a firewall that
+accepts connections and stays silent used up the timeout of the login before each change, and `address add` failed. A stock relay's nginx routes by the offered ALPN
 protocol and need not confirm it, and the client sends its IMAP login without waiting for the greeting. On port 443 it does wait, because a plain web server would log that
 password as a malformed request.
 
@@ -34,6 +35,16 @@ password as a malformed request.
 give two devices that make one automatic move two addresses. The client therefore first stretches its own proposal to the same lengths, and uses
 the issued credentials only if that fails too.
 
-A relay at an IP address or with a leading underscore has a self-signed certificate. Pinning it on first use would break at the
-operator's next deployment, and would need to be shared among devices. Any certificate is accepted for mail and for `/new`, but never for the
-Vostok API, since a forged notice would move the user to the forger's relay.
+## Self-signed certificates
+
+A relay at an IP address or with a leading underscore has a self-signed certificate.
+
+| Rule | Result |
+|---|---|
+| Accept any certificate | The first version. A second server under the same name got the password at the next `sync`, also if the relay had a valid certificate. |
+| As Delta Chat core | It checks only the name after an underscore. For an IP address it needs a valid certificate, unless a `dclogin:` link has `ic=3`, which turns off every check. |
+| Check the name, and pin the first key | Chosen |
+
+Pinning was first rejected on the guess that each deployment makes a new key. The stock relay makes one only if it has none, valid for 100 years,
+and uses it on all ports. A valid certificate replaces the pin, so renewals need no command. The pins are not in the account record, so a
+device that learns of an address from a sibling trusts its own first connection. The Vostok API never accepts such a certificate, since a forged notice would move the user to the forger's relay.

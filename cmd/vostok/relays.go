@@ -21,7 +21,7 @@ import (
 )
 
 func newRelaysCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:   "relays",
 		Short: "List the relays that you can move to",
 		Long: `List your relays, the suggestions and partners that their operators have named,
@@ -35,6 +35,27 @@ asked, and so sees this device's IP address.`,
 				return err
 			}
 			return app.printResult(relays, func(w io.Writer) { printRelays(w, relays) })
+		}),
+	}
+	command.AddCommand(newTrustCommand(app))
+	return command
+}
+
+func newTrustCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "trust RELAY KEY",
+		Short: "Accept the new key of a relay with a self-signed certificate",
+		Long: `Accept the new key of a relay with a self-signed certificate, on this device. The error of
+the failed connection shows KEY. Whoever has that key gets your password, so ask the operator first.`,
+		Example: "  vostok relays trust 192.0.2.7 9f86d081…",
+		Args:    requireArguments("RELAY", "KEY"),
+		RunE: app.runWithProfile(func(_ *cobra.Command, device *client.Client, arguments []string) error {
+			if err := device.TrustRelayKey(arguments[0], arguments[1]); err != nil {
+				return err
+			}
+			return app.printResult(map[string]string{"relay": arguments[0], "key": arguments[1]}, func(w io.Writer) {
+				fmt.Fprintln(w, "This device now accepts that key.")
+			})
 		}),
 	}
 }

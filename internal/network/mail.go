@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -18,14 +19,19 @@ const (
 	ProtocolSMTP = "smtp"
 )
 
-// greetingTimeout limits the wait for the proof that an HTTPS port serves mail.
-const greetingTimeout = 5 * time.Second
+const (
+	// greetingTimeout limits the wait for the proof that an HTTPS port serves mail.
+	greetingTimeout = 5 * time.Second
+	// silentPortDelay is the wait for a handshake on a port that has accepted the connection, as a
+	// firewall's proxy may do. It is below the shortest timeout of a client's login, which is 2 s.
+	silentPortDelay = 1500 * time.Millisecond
+)
 
-// DialMail is DialForRequest for IMAP and DialTLS for Submission, with self-signed relays accepted.
+// DialMail is DialForRequest for IMAP and DialTLS for Submission, with WithPinnedKeys applied.
 // If the service's own port fails or accepts no connection within fallbackDelay, it also tries
-// the HTTPS port, which firewalls leave open. If both fail, the error is that of the own port.
+// the HTTPS port, which firewalls leave open. If both fail, the error is that of the own port, or ErrKeyChanged.
 func (n *Network) DialMail(ctx context.Context, domain string, service Service) (net.Conn, error) {
-	n = n.WithSelfSignedRelays()
+	n = n.WithPinnedKeys()
 	var hasConnected, isSelected atomic.Bool
 	var ownPortErr error
 	ownPortDone := make(chan struct{})
@@ -50,7 +56,7 @@ func (n *Network) DialMail(ctx context.Context, domain string, service Service) 
 				if ownPortErr == nil {
 					return nil, context.Canceled
 				}
-			case <-time.After(nextHostDelay):
+			case <-time.After(silentPortDelay):
 			}
 		}
 		if err := ctx.Err(); err != nil {
@@ -67,10 +73,10 @@ func (n *Network) DialMail(ctx context.Context, domain string, service Service) 
 		}
 		return connection, err
 	})
-	if err != nil {
+	if err != nil && (errors.Is(ownPortErr, ErrKeyChanged) || !errors.Is(err, ErrKeyChanged)) {
 		return nil, ownPortErr
 	}
-	return connection, nil
+	return connection, err
 }
 
 // dialMailOverHTTPS waits for the greeting. A stock relay routes by ALPN without confirming it,

@@ -89,6 +89,8 @@ type Network struct {
 
 	configureTLS      func(*tls.Config)
 	acceptsSelfSigned bool
+	acceptsPinnedKeys bool
+	pins              KeyPins
 	excludedHost      string
 }
 
@@ -138,6 +140,7 @@ func (n *Network) WithTLSOptions(configure func(*tls.Config)) *Network {
 
 // WithSelfSignedRelays returns a copy of n that takes any certificate from a host for which
 // address.IsSelfSigned is true. Chatmail relays deliver to those, and rely on end-to-end encryption.
+// A connection that carries a password needs WithPinnedKeys instead.
 func (n *Network) WithSelfSignedRelays() *Network {
 	derived := *n
 	derived.acceptsSelfSigned = true
@@ -203,7 +206,10 @@ func (n *Network) TLSConfig(serverName string) *tls.Config {
 	// Every Vostok relay has this post-quantum hybrid, whose P-256 half costs less than
 	// the X25519 of the default. Other servers take its share for P-256 alone.
 	config.CurvePreferences = []tls.CurveID{tls.SecP256r1MLKEM768, tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
-	config.InsecureSkipVerify = n.acceptsSelfSigned && address.IsSelfSigned(serverName)
+	config.InsecureSkipVerify = (n.acceptsSelfSigned || n.acceptsPinnedKeys) && address.IsSelfSigned(serverName)
+	if config.InsecureSkipVerify && n.acceptsPinnedKeys {
+		config.VerifyConnection = func(state tls.ConnectionState) error { return n.verifyPinnedKey(serverName, state) }
+	}
 	if n.configureTLS != nil {
 		n.configureTLS(config)
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -12,13 +13,17 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
 )
@@ -28,7 +33,7 @@ const (
 	issuedPassword  = `a"b\c&d+e%f#0123456789-0123456789`
 )
 
-// startStockRelay serves the sign-up of a stock relay with a self-signed certificate: credentials at
+// startStockRelay serves the sign-up of a stock relay with an untrusted certificate: credentials at
 // signUpPath, and IMAP for the logins that isAllowed accepts.
 func startStockRelay(t *testing.T, domain, signUpPath string, isAllowed func(localPart, password string) bool) *network.Network {
 	web := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -42,6 +47,13 @@ func startStockRelay(t *testing.T, domain, signUpPath string, isAllowed func(loc
 		}
 	}))
 	web.Config.ErrorLog = log.New(io.Discard, "", 0)
+	issuer, err := testnet.NewAuthority()
+	requireNoError(t, err)
+	certificatePEM, keyPEM, err := issuer.Issue(strings.Trim(domain, "[]"))
+	requireNoError(t, err)
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	requireNoError(t, err)
+	web.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 	web.StartTLS()
 	t.Cleanup(web.Close)
 	imap, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: web.TLS.Certificates})
@@ -125,6 +137,41 @@ func TestSignUpFollowsTheRulesOfAStockRelay(t *testing.T) {
 				t.Errorf("the profile has the login %+v, expected one that %s accepts", login, test.domain)
 			}
 		})
+	}
+}
+
+func TestPasswordGoesOnlyToTheKeyThatASelfSignedRelayHadAtSignUp(t *testing.T) {
+	t.Parallel()
+	const domain = "[192.0.2.1]"
+	var hasLoggedIn atomic.Bool
+	original := startStockRelay(t, domain, "/new", hasIssuedLengths)
+	other := startStockRelay(t, domain, "/new", func(_, _ string) bool { hasLoggedIn.Store(true); return true })
+	directory := t.TempDir()
+	device, err := Create(t.Context(), directory, domain, profile.Options{Network: original})
+	requireNoError(t, err)
+	mailboxes, err := profile.Read(device.Profile, (*store.Tx).ListMailboxes)
+	requireNoError(t, errors.Join(err, device.Close()))
+	logIn := func(relays *network.Network, trustedKey string) error {
+		device, err := Open(directory, profile.Options{Network: relays})
+		requireNoError(t, err)
+		defer func() { requireNoError(t, device.Close()) }()
+		if trustedKey != "" {
+			requireNoError(t, device.TrustRelayKey("192.0.2.1", trustedKey))
+		}
+		session, err := fetch.Dial(t.Context(), device.Network, mailboxes[0].Address, mailboxes[0].Password)
+		if err == nil {
+			session.Close()
+		}
+		return err
+	}
+	refusal := logIn(other, "")
+	if !errors.Is(refusal, network.ErrKeyChanged) || hasLoggedIn.Load() {
+		t.Fatalf("the login with another key returned %v, expected ErrKeyChanged before the password is sent", refusal)
+	}
+	requireNoError(t, logIn(original, ""))
+	requireNoError(t, logIn(other, regexp.MustCompile(`[0-9a-f]{64}`).FindString(refusal.Error())))
+	if err := logIn(original, ""); !errors.Is(err, network.ErrKeyChanged) {
+		t.Errorf("the login with the replaced key returned %v, expected ErrKeyChanged", err)
 	}
 }
 

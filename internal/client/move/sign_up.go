@@ -30,7 +30,7 @@ func (c *Service) CreateAddress(ctx context.Context, proposed api.Credentials, l
 	if !isStock || !errors.Is(err, fetch.ErrLoginRefused) {
 		return info, isStock, err
 	}
-	transport := c.Network.WithSelfSignedRelays().NewHTTPTransport()
+	transport := c.Network.WithPinnedKeys().NewHTTPTransport()
 	defer transport.CloseIdleConnections()
 	issued, issueErr := api.NewClient(transport).RequestStockLogin(ctx, proposed.Address.Domain(), link.GetSignUpPath())
 	if issueErr != nil {

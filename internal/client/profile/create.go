@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -58,7 +59,7 @@ type profileState struct {
 func (c *Profile) CreateStore(ctx context.Context, directory string, fill func(*store.Tx) error) (err error) {
 	c.Name = NormalizeName(c.Options.Name)
 	c.Store, err = store.Create(ctx, directory, func(tx *store.Tx) error {
-		if err := c.Save(tx); err != nil {
+		if err := errors.Join(c.Save(tx), c.keyPins.saveUnstored(tx)); err != nil {
 			return err
 		}
 		return fill(tx)

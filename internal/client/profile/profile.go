@@ -83,6 +83,7 @@ type Profile struct {
 	API           *api.Client
 	Submitter     *submit.Submitter
 
+	keyPins         keyPins
 	currentDeviceID atomic.Pointer[api.ID]
 	// eventMutex is held during Options.OnEvent.
 	eventMutex sync.Mutex
@@ -94,6 +95,8 @@ func New(options Options) *Profile {
 	if c.Network == nil {
 		c.Network = network.Public(network.PublicOptions{})
 	}
+	c.keyPins = keyPins{profile: c, unstored: make(map[string]string)}
+	c.Network = c.Network.WithKeyPins(&c.keyPins)
 	if c.Clock == nil {
 		c.Clock = c.Network.Clock()
 	}
