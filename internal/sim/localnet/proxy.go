@@ -125,7 +125,7 @@ func (p *proxy) forward(source *net.TCPConn, served route) {
 		// A silent relay gets many attempts, which must not keep their descriptors after the client has given up.
 		go func() {
 			_, _ = io.Copy(io.Discard, source)
-			source.Close()
+			_ = source.Close()
 		}()
 		_ = p.links.apply(served, true) // A partition hides the refusal too.
 		_ = source.SetLinger(0)         // A reset is the closest match to a refused connection.
