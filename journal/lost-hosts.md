@@ -17,10 +17,15 @@ The surge on 1,000 machines can run once, in about 58 minutes. An earlier run lo
 | Two of a mover's three record relays were lost, so the holder waited its 6 minutes, and the audit came first: 38 false violations. | 1,000 host processes | No verdict on that pair, but only if the audit began within 9 minutes. Waiting instead would cost over 100 core-hours. |
 | Each message of a user on a silent relay waited for its timeouts. A frequent writer was 42 messages behind when the schedule should have ended. | Rehearsal | Such users stop writing. |
 | [A device kept its connection to a frozen node](bugs/retries-keep-a-silent-connection-open.md). | Rehearsal | Fixed in the client. |
+| In both rehearsals, one online mover reached five contacts 12.7 minutes after the release. The one that I traced had moved meanwhile. At full size that can be after the start of the audit. The time matches a second upload that waits for the claim of the first, whose batch to a lost relay has no outcome; I did not confirm that on the holder. | Rehearsal | No verdict on such a pair if it is missing in an early audit. |
 
-Half of the rehearsed losses are `SIGSTOP` and not `SIGKILL`. The last two findings need that: a killed process refuses connections at once, and a lost machine does not.
+Half of the rehearsed losses are `SIGSTOP` and not `SIGKILL`. The frequent writer and the frozen node need that: a killed process refuses connections at once, and a lost machine does not.
 
 With synthetic events of the real shape, one of 694 hosts checks 204,774 updates of 133,270 movers in 16 s, and keeps 437 MiB live. It imports 43 MB, where all movers have 113 MB. In proportion, all would keep over 1 GiB live, which the collector's target of 300% turns into more than the machine's 4 GiB.
+
+## Rehearsals
+
+`vostok-surge` with 20,000 users on 60 relays and 126 host processes lost 7 hosts: the coordinator, three relays, one node of three and two more hosts with users, from the arrival to the check. At `673d5569`, with the default timers in real time, it failed with the two findings above; the checker reported the frozen device's message as a violation. At `d988784b` and time scale 3 it passed, on 83.0% of 1.4 million pairs.
 
 ## Users per host
 

@@ -101,6 +101,33 @@ func TestUpdateThatStillWaitsForLostRecordRelaysIsNotJudged(t *testing.T) {
 	}
 }
 
+func TestUpdateThatMayWaitForATakeoverIsNotJudged(t *testing.T) {
+	online, moved := events{goOnline(0, alice, 0)}, changeList(0, bob, initialAddresses[bob], movedVersion, "bob@m.test")
+	// The hold ends at 13 minutes, and a second upload must have taken over 15 minutes later.
+	for name, test := range map[string]struct {
+		events     events
+		lostRelays []string
+		auditAt    time.Duration
+		expected   string
+	}{
+		"early audit":     {slices.Concat(online, moved), []string{"x.test"}, 27 * time.Minute, ""},
+		"late audit":      {slices.Concat(online, moved), []string{"x.test"}, 28 * time.Minute, "reach"},
+		"no lost relay":   {slices.Concat(online, moved), nil, 27 * time.Minute, "reach"},
+		"offline mover":   {moved, []string{"x.test"}, 27 * time.Minute, "reach"},
+		"unmoved contact": {online, []string{"x.test"}, 27 * time.Minute, "reach"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			checker, audit := New(fixedPlan{[]uint32{alice, bob, carol}}, Options{}), auditDevice(carol, 0)
+			audit.At = test.auditAt
+			for _, event := range slices.Concat(moveAlice(), test.events, events{audit}) {
+				checker.Add(event)
+			}
+			checker.SetLostHosts(func(uint32) bool { return false }, test.lostRelays)
+			requireVerdict(t, checker.Finish(), test.expected)
+		})
+	}
+}
+
 func TestMessageThatALostRelayNeverTookIsNotJudged(t *testing.T) {
 	checker := New(fixedPlan{[]uint32{alice, bob, carol}}, Options{})
 	for _, event := range (events{goOnline(0, bob, 0), {Kind: history.ChatSent, At: time.Minute, User: alice, Peer: bob, Message: 1}, auditDevice(bob, 0)}) {

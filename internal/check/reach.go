@@ -290,7 +290,7 @@ func (r *reachCheck) checkChange(owed *ownList) {
 		r.addOutcome(outcome{exemption: "merged_in_audit"}, "")
 		return
 	default:
-		if arrival == forever && r.isWaitingForLostRecordRelays(owed) {
+		if arrival == forever && (r.isWaitingForLostRecordRelays(owed) || r.isWaitingForTakeover(owed)) {
 			r.isUnjudged = true
 			return
 		}
@@ -333,6 +333,15 @@ func (r *reachCheck) isWaitingForLostRecordRelays(owed *ownList) bool {
 	}
 	slices.Sort(lossTimes)
 	return len(lossTimes) >= 2 && r.end < max(r.estimateRelease(owed, forever), lossTimes[1])+forcedReleaseTimeout+toleratedOutage
+}
+
+// isWaitingForTakeover reports whether a running device of the mover may have uploaded owed again for the
+// recipient's new address, and the audit began before that upload must have taken over. The first one
+// keeps its claim while a batch to a lost relay has no known outcome.
+func (r *reachCheck) isWaitingForTakeover(owed *ownList) bool {
+	release := r.estimateRelease(owed, forever)
+	return len(r.lostRelays) > 0 && len(r.recipient.lists) > 1 && r.end < release+takeoverTimeout+toleratedOutage &&
+		slices.ContainsFunc(r.mover.devices, func(own *device) bool { return own.online.overlap(interval{owed.at, r.end}) })
 }
 
 // judgeApplication also requires that target has the list after a restore, if a sibling has it.
