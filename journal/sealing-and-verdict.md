@@ -12,7 +12,8 @@ confirmed mail that nobody fetched. A marker file made it defer chat, which left
 | The original does not start | Chosen. One check, before the store opens. |
 
 The seal stays a file, and not a row, because minimizing must not convert the store of an earlier release, and because an operator can undo a trial. Backups now include it.
-Since the original never sends again, the command refuses while mail is queued. Queued forwards of chat are exempt: the minimal relay has their messages, and a dead target would otherwise block the command.
+Since the original never sends again, the command refuses while mail is queued. Queued forwards of chat are exempt if the account has linked devices: they fetch those messages from the minimal relay, and a dead target would otherwise block the command.
+At first all were exempt, but a Delta Chat user has removed the old address by then.
 
 **Limit.** A backup from before the command has no seal.
 
@@ -37,4 +38,7 @@ With a minimal relay they reconnected, but that took a second directory, a chang
 
 The swap is three renames under the seal. The staged configuration file is written last and moved last, so its presence tells a restart whether to complete the swap or to discard it.
 
-**Limits.** Three nodes would have to agree to dissolve, so they still need the command. One user who stays active also postpones the end.
+Our first version trusted the wall clock. With that clock 400 days ahead for some hours, a relay with only dormant users became minimal 185 days before its date, which cannot be undone.
+Waiting a day longer would only need a longer error. So the date is also stored on the expiry clock, and the step uses whichever clock is behind. An outage then postpones it, which loses nothing.
+
+**Limits.** Three nodes would have to agree to dissolve, so their operator shrinks them to one. We first advised minimizing the last backup, which lacks all later mail. One user who stays active also postpones the end.

@@ -27,6 +27,8 @@ type application struct {
 	profileDirectory string
 	// printsEvents is true for a command whose output is the profile's events.
 	printsEvents bool
+	// showsNotices is true for a command that keeps the shutdown notices on the screen.
+	showsNotices bool
 }
 
 // loadNetwork returns the network of --network, or else the internet.

@@ -34,7 +34,7 @@ The profile stays online meanwhile, as with 'vostok run'.
 				GetSize: func() (width, height int, err error) { return term.GetSize(int(output.Fd())) },
 			})
 			redirected := *app
-			redirected.stderr = session
+			redirected.stderr, redirected.showsNotices = session, true
 			return redirected.useProfile(session.OnEvent, func(device *client.Client) (err error) {
 				previous, err := term.MakeRaw(int(input.Fd()))
 				if err != nil {

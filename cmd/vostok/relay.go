@@ -98,18 +98,19 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 			defer signal.Stop(reloads)
 			governor.LimitHeap(config.Limits.GetMemoryBytes())
 			go governor.Run(command.Context())
+			// The offline commands cannot read a simulated disk.
+			options.Minimization.IsAutomatic = !staysFull && options.FS == nil
 			for {
 				if isSimulated {
 					if options.Listeners, err = listenForSimulatedDevices(config.Listen); err != nil {
 						return err
 					}
 				}
-				// The offline commands cannot read a simulated disk.
-				isMinimizable, err := c.serveRelay(command.Context(), config, options, reloads, !staysFull && options.FS == nil)
+				isMinimizable, err := c.serveRelay(command.Context(), config, options, reloads)
 				if err != nil || !isMinimizable {
 					return err
 				}
-				c.minimizeAfterRun(command.Context(), options.Logger)
+				options.Minimization.LastError = c.minimizeAfterRun(command.Context(), options.Logger)
 				if config, err = server.LoadConfig(c.directory); err != nil || command.Context().Err() != nil {
 					return err
 				}
@@ -123,8 +124,8 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 	return command
 }
 
-// serveRelay runs the relay until it stops or ctx ends, or, if mayMinimize is true, until its shutdown is complete.
-func (c *relayCommands) serveRelay(ctx context.Context, config server.Config, options server.Options, reloads <-chan os.Signal, mayMinimize bool) (isMinimizable bool, _ error) {
+// serveRelay runs the relay until it stops or ctx ends, or, with an automatic minimization, until its shutdown is complete.
+func (c *relayCommands) serveRelay(ctx context.Context, config server.Config, options server.Options, reloads <-chan os.Signal) (isMinimizable bool, _ error) {
 	running, err := server.Start(ctx, config, options)
 	if err != nil {
 		return false, err
@@ -133,7 +134,7 @@ func (c *relayCommands) serveRelay(ctx context.Context, config server.Config, op
 		return false, errors.Join(err, running.Close())
 	}
 	var minimizable <-chan struct{}
-	if mayMinimize {
+	if options.Minimization.IsAutomatic {
 		minimizable = watchMinimizable(ctx, running)
 	}
 	for {
@@ -207,7 +208,7 @@ func printRelayStatus(w io.Writer, status server.Status) {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(w, "Problem:", problem)
 	}
-	if status.Shutdown != nil {
+	if status.Shutdown != nil && !status.IsMinimal {
 		fmt.Fprintln(w, status.Verdict)
 		for _, reason := range status.Verdict.Reasons {
 			fmt.Fprintln(w, " ", reason)
@@ -215,9 +216,9 @@ func printRelayStatus(w io.Writer, status server.Status) {
 		if status.Verdict.Note != "" {
 			fmt.Fprintln(w, " ", status.Verdict.Note)
 		}
-		if status.Verdict.NextStep != "" {
-			fmt.Fprintln(w, status.Verdict.NextStep)
-		}
+	}
+	if status.Verdict.NextStep != "" {
+		fmt.Fprintln(w, status.Verdict.NextStep)
 	}
 	if status.Shutdown != nil || len(status.Problems) > 0 {
 		fmt.Fprintln(w)

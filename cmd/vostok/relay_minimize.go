@@ -25,15 +25,18 @@ func watchMinimizable(ctx context.Context, running *server.Server) <-chan struct
 	return isReady
 }
 
-// minimizeAfterRun only logs a failure, after which the original runs again.
-func (c *relayCommands) minimizeAfterRun(ctx context.Context, logger *slog.Logger) {
+// minimizeAfterRun logs its result. After a failure, the original runs again.
+func (c *relayCommands) minimizeAfterRun(ctx context.Context, logger *slog.Logger) error {
 	summary, err := server.MinimizeInPlace(ctx, c.directory, server.MinimizeOptions{})
 	if err != nil {
-		logger.Error("cannot replace the relay with a minimal one", "error", err)
-		return
+		if ctx.Err() == nil {
+			logger.Error("cannot replace the relay with a minimal one", "error", err)
+		}
+		return err
 	}
 	logger.Info("the shutdown is complete, and a minimal relay has replaced this one",
 		"accounts", summary.Accounts, "unfetched_messages", summary.Messages, "original", filepath.Join(c.directory, server.OriginalDirectoryName))
+	return nil
 }
 
 func (c *relayCommands) newMinimizeCommand() *cobra.Command {

@@ -108,7 +108,7 @@ func (w *addressWatcher) handleEvent(event client.Event) {
 	if replaced, isReplacement := event.(client.AddressReplaced); isReplacement && !w.app.printsEvents {
 		w.app.printWarning(describeReplacement(replaced))
 	}
-	if announced, isNotice := event.(client.ShutdownAnnounced); isNotice && announced.Notice.Message != "" && !w.app.printsEvents {
+	if announced, isNotice := event.(client.ShutdownAnnounced); isNotice && announced.Notice.Message != "" && !w.app.printsEvents && !w.app.showsNotices {
 		w.app.printWarning(quoteOperatorMessage(announced.Notice))
 	}
 	if w.onEvent != nil {

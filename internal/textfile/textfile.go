@@ -26,7 +26,7 @@ func Read(path string) ([]byte, error) {
 
 // Normalize returns the decoded content with LF line ends, and without white space around it.
 func Normalize(content []byte) (string, error) {
-	text := strings.TrimSpace(strings.ReplaceAll(string(Decode(content)), "\r\n", "\n"))
+	text := strings.TrimSpace(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(Decode(content))))
 	if !utf8.ValidString(text) || strings.ContainsRune(text, 0) {
 		return "", errors.New("the content is not UTF-8 text; save it in that encoding")
 	}

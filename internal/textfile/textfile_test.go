@@ -9,3 +9,9 @@ func TestDecodeGivesUTF8WithoutAMark(t *testing.T) {
 		}
 	}
 }
+
+func TestNormalizeConvertsEveryLineEnd(t *testing.T) {
+	if text, err := Normalize([]byte("a\r\nb\r\rc\nd\r")); err != nil || text != "a\nb\n\nc\nd" {
+		t.Errorf("Normalize returned %q and %v, expected only LF line ends", text, err)
+	}
+}

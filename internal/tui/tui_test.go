@@ -180,8 +180,9 @@ func TestShutdownNoticeIsShownUntilABareMove(t *testing.T) {
 	s.waitForScreen("name a relay with /move RELAY")
 	s.waitForScreen("which anybody can enter, has relay2.test")
 	date := s.relays.Clock().Now().Add(40 * 24 * time.Hour)
-	_, err := s.relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: date, SuggestedRelays: []string{"relay2.test"}})
+	_, err := s.relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: date, SuggestedRelays: []string{"relay2.test"}, Message: "Grüße\x1b[2J\n\u202ethanks"})
 	requireNoError(t, err)
+	s.waitForScreen(`The operator of relay1.test writes: Grüße\x1b[2J \u202ethanks`)
 	s.waitForScreen("relay1.test shuts down on " + date.Local().Format(time.DateOnly))
 	s.typeKeys("/move\r")
 	s.waitForScreen("0/2 reached")
@@ -253,7 +254,7 @@ func FuzzRenderFrame(f *testing.F) {
 		m.setChats([]client.Contact{{Fingerprint: fingerprint, Name: text}}, []client.Group{{ID: "g", Name: text}})
 		m.messages = []client.Message{{Contact: fingerprint, Text: text, Failure: text, Attachments: []client.Attachment{{Name: text}}}}
 		m.notice, m.progress, m.status.State = text, text, client.ChangeStateQueued
-		m.status.Problem, m.shutdowns, m.isHelpShown = text, []client.ShutdownNotice{{Relay: text}, {SuggestedRelays: []string{text}}}, len(typed)%2 == 1
+		m.status.Problem, m.shutdowns, m.isHelpShown = text, []client.ShutdownNotice{{Relay: text}, {SuggestedRelays: []string{text}, Message: text}}, len(typed)%2 == 1
 		for reader := newKeyReader(strings.NewReader(typed)); ; {
 			pressed, err := reader.readKey()
 			if err != nil {

@@ -65,17 +65,30 @@ func TestRelayBecomesMinimalAtTheEndOfItsShutdown(t *testing.T) {
 	file.TimeScale = 36_000
 	directory, networkFile := relays.Config(0).Directory, filepath.Join(t.TempDir(), "network.json")
 	requireNoError(t, file.Write(networkFile))
+	// The first attempt fails for this directory.
+	obstacle := filepath.Join(directory, server.OriginalDirectoryName)
+	requireNoError(t, os.Mkdir(obstacle, 0o700))
 	process := exec.Command(executable, "relay", "run", "--dir", directory, "--network", networkFile)
 	process.Stderr = t.Output()
 	requireNoError(t, process.Start())
 	defer func() { requireNoError(t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait())) }()
+	waitUntil(t, func() error {
+		if status, err := server.GetFullStatus(t.Context(), directory); !strings.Contains(strings.Join(status.Problems, "\n"), "could not become a minimal one") {
+			return errors.Join(fmt.Errorf("the problems are %q, expected the failed minimization", status.Problems), err)
+		}
+		return nil
+	})
+	requireNoError(t, os.Remove(obstacle))
 	waitUntil(t, func() error {
 		if status, err := server.GetStatus(t.Context(), directory); err != nil || !status.IsMinimal {
 			return errors.Join(errors.New("the relay is not minimal"), err)
 		}
 		return nil
 	})
-	requireOutput(t, []string{"relay", "status", "--dir", directory}, true, "keep it running")
+	output, err := exec.CommandContext(t.Context(), executable, "relay", "status", "--dir", directory).Output()
+	if text := string(output); err != nil || !strings.Contains(text, "keep it running") || strings.Contains(text, "switch this relay off") || strings.Contains(text, "could not become") {
+		t.Errorf("the status is %q with the error %v, expected only the advice to keep the relay running", text, err)
+	}
 }
 
 func TestCrashDuringMinimizationInPlaceLeavesAMinimalRelay(t *testing.T) {

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"errors"
 	"os"
 	"os/exec"
@@ -88,10 +89,24 @@ func TestOperatorMessageReachesUsersAsText(t *testing.T) {
 
 	content, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("Grüße <b>\x1b[2J\r\nwarning: thanks\r\n")
 	requireNoError(t, errors.Join(err, os.WriteFile(path, []byte(content), 0o600)))
+	bob := createProfile(t, relays.NetworkFile(), "relay1.test")
 	requireOutput(t, shutdown, true, "Announced the shutdown")
 	relays.WaitUntilSettled()
-	for _, command := range []string{"sync", "status"} {
-		requireOutput(t, []string{command, "--profile", alice.directory, "--network", relays.NetworkFile()}, true, "relay1.test writes:\n> Grüße <b>\\x1b[2J\n> warning: thanks\n")
+	running := exec.CommandContext(t.Context(), executable, "run", "--profile", bob.directory, "--network", relays.NetworkFile())
+	events, err := running.StdoutPipe()
+	requireNoError(t, err)
+	requireNoError(t, running.Start())
+	var printed string
+	for lines := bufio.NewScanner(events); !strings.Contains(printed, "thanks") && lines.Scan(); {
+		printed += lines.Text() + "\n"
 	}
-	requireOutput(t, []string{"relay", "status", "--dir", relays.Config(0).Directory, "--json"}, true, `"awareness":{"has_other_address":0,"notified":1,"unnotified":0,"unnotifiable":0}`)
+	requireNoError(t, running.Process.Kill())
+	const quoted = "relay1.test writes:\n> Grüße <b>\\x1b[2J\n> warning: thanks\n"
+	if err := running.Wait(); !strings.HasSuffix(printed, quoted) {
+		t.Errorf("run has printed %q and ended with %v, expected %q", printed, err, quoted)
+	}
+	for _, command := range []string{"sync", "status"} {
+		requireOutput(t, []string{command, "--profile", alice.directory, "--network", relays.NetworkFile()}, true, quoted)
+	}
+	requireOutput(t, []string{"relay", "status", "--dir", relays.Config(0).Directory, "--json"}, true, `"awareness":{"has_other_address":0,"notified":2,"unnotified":0,"unnotifiable":0}`)
 }

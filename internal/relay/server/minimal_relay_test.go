@@ -110,3 +110,40 @@ func TestRelayIsMinimizableOnlyAfterItsDateWhenStoppingIsSafe(t *testing.T) {
 	n.Minimize(0)
 	requireResult("on the minimal relay", false)
 }
+
+func TestWrongWallClockMakesNoRelayMinimizable(t *testing.T) {
+	n := startClosingNetwork(t, 90*day)
+	n.submitChat(n.sender)
+	n.WaitUntilSettled()
+	requireResult := func(reason string, expected bool) {
+		t.Helper()
+		n.requireReasons()
+		if n.Server(0).IsMinimizable(t.Context()) != expected {
+			t.Fatalf("%s, IsMinimizable is %t", reason, !expected)
+		}
+	}
+	n.Clock().Jump(10 * day)
+	n.Clock().Step(400 * day)
+	requireResult("80 days before the date", false)
+	n.RestartWithoutWitnesses(0)
+	n.Clock().Jump(81 * day)
+	requireResult("with unfetched chat a day after the date", false)
+	n.Clock().Jump(7 * day)
+	requireResult("8 days after the date", true)
+}
+
+func TestMinimalRelayChangesOnlyItsSuggestionsAndMessage(t *testing.T) {
+	n := startClosingNetwork(t, day)
+	date := n.GetStatus(0).Shutdown.Date
+	n.Clock().Jump(2 * day)
+	n.Minimize(0)
+	for _, refused := range []*server.ShutdownNotice{nil, {Date: date.Add(90 * day)}} {
+		_, err := n.Server(0).SetShutdown(t.Context(), refused)
+		requireErrorText(t, err, "cannot be withdrawn or postponed")
+	}
+	result, err := n.Server(0).SetShutdown(t.Context(), &server.ShutdownNotice{Date: date, SuggestedRelays: []string{"relay2.test"}, Message: "Thanks"})
+	requireNoError(t, err)
+	if current := n.GetStatus(0).Shutdown; len(result.Warnings) > 0 || len(current.SuggestedRelays) != 1 || current.Message != "Thanks" {
+		t.Errorf("the notice is %+v with the warnings %q, expected the suggestion, the message and no warning", current, result.Warnings)
+	}
+}

@@ -159,7 +159,8 @@ type minimization struct {
 	// cleartext is the notice that all mailboxes share.
 	cleartext store.Body
 	summary   MinimizeSummary
-	// forwardCount counts the queued deliveries that are copies of mail in a mailbox.
+	// forwardCount counts the queued deliveries that are copies of mail in a mailbox with linked
+	// devices. Another app has removed the old address, and never fetches its mailbox.
 	forwardCount int
 
 	// steps form the next transaction of target, and have stepBytes of mail.
@@ -239,7 +240,12 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 	if err != nil {
 		return err
 	}
-	m.forwardCount += move.PendingCount
+	linkedDevices, err := m.source.mailboxes.ListDevices(reader, holder.Address)
+	if err != nil {
+		return err
+	} else if len(linkedDevices) > 0 {
+		m.forwardCount += move.PendingCount
+	}
 	idleTime := max(m.source.expiryClock.Now().Sub(holder.LastLogin), 0)
 	m.steps = append(m.steps, func(tx *store.Tx) error {
 		redemption.Save(tx, holder.Address)

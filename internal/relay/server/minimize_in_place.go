@@ -24,6 +24,8 @@ const (
 	minimalLockName      = "minimizing.lock"
 
 	minimizationCheckInterval = time.Hour
+	// minimizationRetryDelay follows a failure, since the relay is down during each attempt.
+	minimizationRetryDelay = 24 * time.Hour
 )
 
 // MinimizeInPlace is Minimize for a relay that keeps its directory, and so its service unit, its certificate
@@ -129,22 +131,58 @@ func moveIfPresent(source, target, name string) error {
 	return errors.Join(segment.SyncDirectory(vfs.Default, target), segment.SyncDirectory(vfs.Default, source))
 }
 
-// IsMinimizable reports whether the closing date of a one-node relay has passed, and stopping it is safe.
+// Minimization says how the caller of Start ends a shutdown.
+type Minimization struct {
+	// IsAutomatic is true if it calls MinimizeInPlace once WaitUntilMinimizable has returned.
+	IsAutomatic bool
+	// LastError is that of its previous call. The status reports it.
+	LastError error
+}
+
+// IsMinimizable reports whether the closing date of a one-node relay has passed, and stopping it is
+// safe. A minimization cannot be undone, so the relay's uptime must confirm the wall clock.
 func (s *Server) IsMinimizable(ctx context.Context) bool {
 	status, err := s.GetStatus(ctx)
-	if err != nil || status.Shutdown == nil || status.IsMinimal || status.Cluster != nil || s.options.Clock.Now().Before(status.Shutdown.Date) {
+	if err != nil || status.Shutdown == nil || status.IsMinimal || status.Cluster != nil {
+		return false
+	}
+	date := status.Shutdown.Date
+	var now time.Time
+	err = s.useServices(func(set *services) (err error) {
+		now, err = set.shutdown.GetConfirmedTime(ctx, date)
+		return err
+	})
+	if err != nil || now.Before(date) {
 		return false
 	}
 	status, err = s.GetFullStatus(ctx)
-	return err == nil && status.Verdict.IsSafeToStop
+	return err == nil && status.Shutdown != nil && status.Shutdown.Date.Equal(date) && status.computeVerdict(now).IsSafeToStop
 }
 
-// WaitUntilMinimizable returns nil once IsMinimizable is true. Its first check follows an
-// interval, so a caller that restarts the relay after a failure does not loop.
+// WaitUntilMinimizable returns nil once IsMinimizable is true.
 func (s *Server) WaitUntilMinimizable(ctx context.Context) error {
-	for {
-		if err := s.options.Clock.Sleep(ctx, minimizationCheckInterval); err != nil || s.IsMinimizable(ctx) {
+	delay := minimizationCheckInterval
+	if s.options.Minimization.LastError != nil {
+		delay = minimizationRetryDelay
+	}
+	for ; ; delay = minimizationCheckInterval {
+		if err := s.options.Clock.Sleep(ctx, delay); err != nil || s.IsMinimizable(ctx) {
 			return err
 		}
 	}
+}
+
+// describeNextStep returns Verdict.NextStep.
+func (s *Server) describeNextStep(status Status) string {
+	const reason = "Delta Chat users who return late lose their contacts unless a minimal relay serves this domain. "
+	const manualSteps = "stop it, run `vostok relay minimize`, and start it again."
+	switch {
+	case status.IsMinimal:
+		return reason + "This is one, so keep it running."
+	case status.Cluster != nil:
+		return reason + "Only a one-node relay can become one, so run `vostok relay node shrink --stop-others` on the leader."
+	case !s.options.Minimization.IsAutomatic:
+		return reason + "To make this relay one, " + manualSteps
+	}
+	return reason + "This relay becomes one by itself once the date has passed and stopping is safe. To end sooner, " + manualSteps
 }

@@ -83,6 +83,24 @@ func TestEachReminderIsSentOnceToUsersWhoHaveNotMoved(t *testing.T) {
 	}
 }
 
+func TestRestartSchedulesRemindersThatAWrongClockHasSkipped(t *testing.T) {
+	n := startClosingNetwork(t, 10*day)
+	restartWithOffset := func(offset time.Duration) {
+		n.Stop(0)
+		n.Clock().Step(offset)
+		n.RestartWithoutWitnesses(0)
+	}
+	restartWithOffset(400 * day)
+	// The timer of this account's notice runs with the reminder's, which is due too.
+	_, err := n.Server(0).ManageAccount(t.Context(), server.AccountRequest{Action: server.AccountCreate, Address: "later@relay1.test"})
+	requireNoError(t, err)
+	n.WaitUntilSettled()
+	restartWithOffset(-396 * day)
+	n.WaitUntil("the reminder has arrived", func() bool {
+		return slices.ContainsFunc(n.FetchMail(n.owner), func(raw []byte) bool { return bytes.Contains(raw, []byte("This is a reminder.")) })
+	})
+}
+
 func TestChangedMessageIsMailedAndKeepsTheTimeOfTheNotice(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	first := *n.GetStatus(0).Shutdown

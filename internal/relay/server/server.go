@@ -50,6 +50,8 @@ type Options struct {
 	// KeepsNoCopies keeps chosen names and drains off the witnesses, so that a restore loses them. It is for tests of
 	// what devices repair, which the asynchronous copies would race with; see journal/witness-copies.md.
 	KeepsNoCopies bool
+	// Minimization selects the advice of the status at the end of a shutdown.
+	Minimization Minimization
 }
 
 func (o Options) applyDefaults(config Config) Options {

@@ -51,7 +51,7 @@ func (s *Server) buildDrainServices(set *services) {
 	set.routes = append(set.routes, httpd.DrainAPI{Drains: set.drains}.ListRoutes()...)
 	set.shutdown = shutdown.New(shutdown.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Drains: set.drains,
-		Queue: set.queue, Clock: s.options.Clock, Logger: logger,
+		Queue: set.queue, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: logger,
 	})
 }
 

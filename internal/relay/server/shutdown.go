@@ -33,11 +33,20 @@ type ShutdownResult struct {
 }
 
 // SetShutdown publishes a shutdown notice, closes sign-ups and mails the notice
-// to every account. A nil notice withdraws the current one in the same way. The
-// relay does not stop by itself.
+// to every account. A nil notice withdraws the current one in the same way. The relay
+// does not stop by itself. A minimal relay accepts only other suggestions and another message.
 func (s *Server) SetShutdown(ctx context.Context, shutdown *ShutdownNotice) (result ShutdownResult, err error) {
+	status, err := s.GetStatus(ctx)
+	if err != nil {
+		return result, err
+	}
+	keepsDate := shutdown != nil && status.Shutdown != nil && shutdown.Date.Truncate(time.Second).Equal(status.Shutdown.Date)
+	if status.IsMinimal && status.Shutdown != nil && !keepsDate {
+		return result, fmt.Errorf("this minimal relay has retired its addresses, so its shutdown cannot be withdrawn or postponed; "+
+			"to change the suggestions or the message, give the date %s", status.Shutdown.Date.Format(time.RFC3339))
+	}
 	if shutdown != nil {
-		if result, err = s.reviewNotice(ctx, *shutdown); err != nil {
+		if result, err = s.reviewNotice(ctx, *shutdown, keepsDate); err != nil {
 			return result, err
 		}
 	}
@@ -53,8 +62,8 @@ func SetShutdown(ctx context.Context, directory string, shutdown *ShutdownNotice
 	return postAdmin[ShutdownResult](ctx, directory, adminShutdownPath, shutdown)
 }
 
-// reviewNotice validates and normalizes a notice.
-func (s *Server) reviewNotice(ctx context.Context, shutdown ShutdownNotice) (result ShutdownResult, err error) {
+// reviewNotice validates and normalizes a notice. keepsDate is true if its date is the announced one, which may have passed.
+func (s *Server) reviewNotice(ctx context.Context, shutdown ShutdownNotice, keepsDate bool) (result ShutdownResult, err error) {
 	remaining, drain := shutdown.Date.Sub(s.options.Clock.Now()), s.config.Retention.Drain
 	shutdown.Date = shutdown.Date.UTC().Truncate(time.Second)
 	if shutdown.Message, err = notice.ParseMessage([]byte(shutdown.Message)); err != nil {
@@ -70,9 +79,9 @@ func (s *Server) reviewNotice(ctx context.Context, shutdown ShutdownNotice) (res
 		return result, fmt.Errorf("notice suggests %d relays, the limit is %d", len(shutdown.SuggestedRelays), notice.MaxSuggestions)
 	case slices.Contains(shutdown.SuggestedRelays, s.config.Domain):
 		return result, fmt.Errorf("notice suggests %s, the relay that shuts down", s.config.Domain)
-	case remaining <= 0:
+	case remaining <= 0 && !keepsDate:
 		return result, fmt.Errorf("date %s is not in the future", shutdown.Date.Format(time.RFC3339))
-	case remaining < time.Duration(drain):
+	case remaining > 0 && remaining < time.Duration(drain):
 		result.Warnings = append(result.Warnings, fmt.Sprintf(
 			"the date leaves %.1f days, less than a full drain of %s: mail to old addresses stops being forwarded early", remaining.Hours()/24, drain))
 	}

@@ -105,7 +105,15 @@ func (s *Server) GetFullStatus(ctx context.Context) (Status, error) {
 		status.Problems = append(status.Problems, fmt.Sprintf(
 			"forwards whose new address refuses mail: %d; list them with `vostok relay account list --problems`, and correct them with `vostok relay forward`", status.Census.RefusedForwards))
 	}
-	status.Verdict = new(status.computeVerdict(s.options.Clock.Now()))
+	if err := s.options.Minimization.LastError; err != nil && status.Shutdown != nil {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"the relay could not become a minimal one, and tries again after a day: %v; `vostok relay minimize NEW_DIR` can write it to another disk", err))
+	}
+	now := s.options.Clock.Now()
+	status.Verdict = new(status.computeVerdict(now))
+	if status.Shutdown != nil && (status.Verdict.IsSafeToStop || status.IsMinimal || now.After(status.Shutdown.Date)) {
+		status.Verdict.NextStep = s.describeNextStep(status)
+	}
 	return status, ctx.Err()
 }
 
@@ -169,21 +177,7 @@ func (s Status) computeVerdict(now time.Time) (verdict Verdict) {
 		notes = append(notes, fmt.Sprintf("Unfetched messages in abandoned mailboxes, which only a minimal relay keeps available: %d.", abandonedCount))
 	}
 	verdict.IsSafeToStop, verdict.Note = len(verdict.Reasons) == 0, strings.Join(notes, " ")
-	if s.Shutdown != nil && (verdict.IsSafeToStop || s.IsMinimal || now.After(s.Shutdown.Date)) {
-		verdict.NextStep = s.describeNextStep()
-	}
 	return verdict
-}
-
-func (s Status) describeNextStep() string {
-	const reason = "Delta Chat users who return late lose their contacts unless a minimal relay serves this domain. "
-	switch {
-	case s.IsMinimal:
-		return reason + "This is one, so keep it running."
-	case s.Cluster != nil:
-		return reason + "To write one, stop the nodes, restore their last backup, and run `vostok relay minimize` on that."
-	}
-	return reason + "This relay becomes one by itself once the date has passed and stopping is safe. To end sooner, stop it, run `vostok relay minimize`, and start it again."
 }
 
 // String returns the verdict in one line.

@@ -61,20 +61,23 @@ func (s *Service) scheduleReminder(tx *store.Tx, state State) error {
 	return nil
 }
 
-// adoptEarlierNotice schedules the reminders of a notice that an earlier release has mailed.
-func (s *Service) adoptEarlierNotice(ctx context.Context) error {
-	var needsTimer bool
-	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
-		date, dateErr := GetClosingDate(reader)
-		latest, err := loadMailing(reader)
-		needsTimer = !date.IsZero() && latest.startedAt.IsZero()
-		return errors.Join(dateErr, err)
+// resumeNotice schedules the next reminder. A notice of an earlier release lacks its timer and its
+// expiry date, and a wall clock that was past the date has consumed the timer.
+func (s *Service) resumeNotice(ctx context.Context) error {
+	var date time.Time
+	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
+		date, err = GetClosingDate(reader)
+		return err
 	})
-	if err != nil || !needsTimer {
+	if err != nil || date.IsZero() {
 		return err
 	}
 	return s.options.Store.Update(ctx, func(tx *store.Tx) error {
+		date, err := GetClosingDate(tx)
+		if err != nil || date.IsZero() {
+			return err
+		}
 		s.timers.Add(tx, time.Unix(1, 0), nil)
-		return nil
+		return s.saveExpiryDate(tx, date)
 	})
 }

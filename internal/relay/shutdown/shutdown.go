@@ -64,8 +64,9 @@ type Options struct {
 	Mailboxes *mailbox.Service
 	Drains    Drains
 	Queue     Queue
-	Clock     *clock.Clock
-	Logger    *slog.Logger
+	// Clock is the wall clock, and ExpiryClock that of package uptime.
+	Clock, ExpiryClock *clock.Clock
+	Logger             *slog.Logger
 }
 
 // Service is safe for concurrent use.
@@ -114,8 +115,8 @@ func (s *Service) Run(ctx context.Context) error {
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	reader.Go(func() { s.readInbox(ctx) })
-	if err := s.adoptEarlierNotice(ctx); err != nil && ctx.Err() == nil {
-		s.options.Logger.Warn("no reminder of the shutdown is sent until the next start", "error", err)
+	if err := s.resumeNotice(ctx); err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("the reminders and the end of the shutdown may wait until the next start", "error", err)
 	}
 	return s.timers.Run(ctx)
 }
@@ -237,10 +238,10 @@ func (s *Service) SetNotice(ctx context.Context, next *api.ShutdownNotice) error
 			announcedAt = state.Notice.AnnouncedAt
 		}
 		if next != nil {
-			next.AnnouncedAt = announcedAt
+			next.AnnouncedAt, err = announcedAt, s.saveExpiryDate(tx, next.Date)
 		}
 		saveDetails(tx, next)
-		return nil
+		return err
 	})
 }
 
