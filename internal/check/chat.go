@@ -143,14 +143,14 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 		if found != nil && found.scheduled != 0 {
 			period.start = found.scheduled
 		}
+		if stored != forever || result.isViolated {
+			path.addMoverLatency(current, period)
+		}
 		if !current.online.cover(interval{period.start, min(stored, c.end)}) {
 			continue
 		}
 		if slowest = (interval{period.start, max(slowest.end, stored)}); stored == forever && !result.isViolated {
 			continue
-		}
-		if sender, recipient := c.findMoveOffDeadRelays(path.sender, stored), c.findMoveOffDeadRelays(path.recipient, stored); sender != nil && recipient != nil {
-			c.summary.MoverChat.AddInterval(max(period.start, sender.at, recipient.at), period.end)
 		}
 		if path.addLatency(&c.summary.ChatLatency, &c.summary.HealthyChat, &c.summary.FaultyChat, period) &&
 			c.options.PeakStart <= period.start && period.start <= c.options.PeakEnd {
@@ -164,6 +164,17 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 	}
 	if c.summary.Promises.Drain.Checked++; total.exemption != "" && !total.isViolated {
 		c.summary.Exemptions["chat_"+total.exemption]++
+	}
+}
+
+// addMoverLatency adds period to Summary.MoverChat, from the later move on, if target was online from then.
+func (d *delivery) addMoverLatency(target *device, period interval) {
+	sender, recipient := d.findMoveOffDeadRelays(d.sender, period.end), d.findMoveOffDeadRelays(d.recipient, period.end)
+	if sender == nil || recipient == nil {
+		return
+	}
+	if start := max(period.start, sender.at, recipient.at); target.online.cover(interval{start, min(period.end, d.end)}) {
+		d.summary.MoverChat.AddInterval(start, period.end)
 	}
 }
 
