@@ -25,6 +25,10 @@ const maxAttemptsWithStoppedRelay = 2
 // destinationTimeout is how long a user tries one relay before choosing another.
 const destinationTimeout = 10 * time.Minute
 
+// A user whose device stays online for unattendedStay leaves a saved change to it, and goes on to chat. That
+// exceeds the wait for a contact's former relay, for which a change can remain saved.
+const unattendedStay = 15 * time.Minute
+
 // retryBackoff spaces the attempts of a user whose command has failed.
 var retryBackoff = clock.Backoff{Initial: time.Second, Max: 30 * time.Second}
 
@@ -59,7 +63,7 @@ func (d *device) recordChangeRequest(change population.Change) {
 	}
 }
 
-// performChange returns once a relay has queued the announcement.
+// performChange returns once a relay has queued the announcement, or a device that stays online has saved it.
 func (d *device) performChange(ctx context.Context, change population.Change) error {
 	if change.Action == scenario.ActionAutomatic {
 		return d.observeAutomaticMove(ctx)
@@ -84,7 +88,7 @@ func (d *device) performChange(ctx context.Context, change population.Change) er
 	if err == nil && state == "" && !hasFailedToSave {
 		d.recorder.Record(history.Event{Kind: history.ChangeOmitted})
 	}
-	if err == nil && state != client.ChangeStateQueued {
+	if err == nil && state != client.ChangeStateQueued && (state != client.ChangeStateSaved || change.StayOnline < unattendedStay) {
 		err = d.retry(ctx, "queue the announcement", func() error {
 			syncErr := d.client.Sync(ctx)
 			status, err := d.client.GetStatus(ctx)
