@@ -91,12 +91,14 @@ func FormatLine(shutdown *api.ShutdownNotice) string {
 	return line
 }
 
-// FormatLineWithLink is FormatLine for an account with a move link. forwardTo has the targets of its drain.
-// A space follows the link, because Delta Chat appends a colon to the line.
-func FormatLineWithLink(shutdown *api.ShutdownNotice, forwardTo []address.Address, link string) string {
+// FormatLineWithLink is FormatLine for an account with a move link. forwardTo has the targets of its drain,
+// and hasMoved stays true after that has ended. A space follows the link, because Delta Chat appends a colon to the line.
+func FormatLineWithLink(shutdown *api.ShutdownNotice, forwardTo []address.Address, hasMoved bool, link string) string {
 	line := "this relay's closing date is " + shutdown.Date.UTC().Format(time.DateOnly)
 	if len(forwardTo) > 0 {
 		return line + "; it forwards your mail to " + forwardTo[0].String() + ", so you can remove it; open " + link + " only if that address is wrong"
+	} else if hasMoved {
+		return line + "; you have moved, so remove it; open " + link + " only if your app has no other relay"
 	}
 	return line + "; open your private link " + link + " to move to another relay"
 }

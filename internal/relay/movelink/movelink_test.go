@@ -324,6 +324,9 @@ func TestMinimalRelayCountsAMoveAndStaysClosed(t *testing.T) {
 		return err == nil && status.Census.MovedUsers == 1
 	})
 	n.requireRefusal(link, invalidReason)
+	if _, page := n.getPage(n.getPageURL()); !strings.Contains(page, "You have already moved") || !strings.Contains(n.FetchQuotaLines(n.old), "you have moved, so remove it") {
+		t.Errorf("the quota line %q or the page asks for a further move:\n%s", n.FetchQuotaLines(n.old), page)
+	}
 	// A refused login makes the app send through its new relay.
 	if err := n.SubmitMail(n.old, relaytest.NewMail(t, n.old.Address), n.sender.Address); err == nil || !strings.Contains(err.Error(), "535") {
 		t.Errorf("a submission returned %v, expected a refused login", err)

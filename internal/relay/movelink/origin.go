@@ -75,9 +75,17 @@ func (s *Service) FormatAdvice(reader store.Reader, owner address.Address) (line
 	} else if err != nil {
 		return "", false, err
 	}
-	targets, err := s.options.Drains.ListTargets(reader, owner)
+	targets, hasMoved, err := s.loadProgress(reader, owner)
 	link := "https://" + owner.Domain() + PagePath + url.PathEscape(owner.Local()) + "." + s.computeCode(owner, current.nextGeneration, anyRelay, 0)
-	return notice.FormatLineWithLink(state.Notice, targets, link), true, err
+	return notice.FormatLineWithLink(state.Notice, targets, hasMoved, link), true, err
+}
+
+// loadProgress returns the targets of the drain of owner. hasMoved stays true after that has ended.
+func (s *Service) loadProgress(reader store.Reader, owner address.Address) (targets []address.Address, hasMoved bool, _ error) {
+	holder, _, accountErr := s.options.Accounts.Get(reader, owner)
+	targets, targetsErr := s.options.Drains.ListTargets(reader, owner)
+	hasMoved, err := s.options.Drains.HasMoved(reader, holder)
+	return targets, hasMoved, errors.Join(accountErr, targetsErr, err)
 }
 
 // messageRefusalsPerDay leaves room for read receipts, whose refusal no user sees.
@@ -112,6 +120,8 @@ type Offer struct {
 	Token string
 	// ForwardTo has the targets of a running drain.
 	ForwardTo []address.Address
+	// HasMoved stays true after the drain has ended.
+	HasMoved bool
 	// IsMinimal is true if the relay accepts no mail, and so forwards none.
 	IsMinimal bool
 	// Successors are the suggested relays that redeem tokens and take accounts, in a random order
@@ -132,7 +142,7 @@ func (s *Service) GetOffer(ctx context.Context, localToken string) (offer Offer,
 		if _, offer.Notice, err = s.verifyToken(reader, offer.Address, code); err != nil {
 			return err
 		}
-		if offer.ForwardTo, err = s.options.Drains.ListTargets(reader, offer.Address); err != nil {
+		if offer.ForwardTo, offer.HasMoved, err = s.loadProgress(reader, offer.Address); err != nil {
 			return err
 		}
 		offer.IsMinimal, err = account.IsMinimal(reader)
