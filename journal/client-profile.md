@@ -62,3 +62,16 @@ random order against a model that keeps the first list of the greatest version.
 The relay deletes mail once every device has acknowledged it. An acknowledgement is an HTTPS request,
 usually with a TLS handshake, so one per fetched update would cost the relay more than the delivery.
 `run` sends at most one per 10 minutes and mailbox, or one per 4 MiB. `sync` sends one at its end.
+
+## Creating a profile
+
+A new profile ran every migration, twice with the check before the sign-up. `ALTER TABLE` parses the whole schema again each time, which took 45% of the CPU time
+of four chat tests under the race detector. A new profile now runs `schema.sql`, which a test generates from the migrations and compares with them.
+
+| Four tests with `-race` | CPU seconds |
+|---|---|
+| Before | 29 |
+| Without pointer checks in the SQLite library | 16 |
+| And with `schema.sql` (eeb93d14) | 11 |
+
+Compiling that library without race instrumentation gave 10 by itself, but also false reports: instantiations of generic functions are shared between packages.

@@ -22,3 +22,7 @@ upload is missing after 30 seconds, or in its first pass. We infer one of these.
 It failed again, after 42 seconds. The duration was a false lead: under the same load, passing runs take 13 to 62 seconds. The test started `Run` without
 waiting for its first pass, which is forced, and which uploads if it falls between the mover's record write and the mover's upload. The test now orders the
 sibling's requests for uploads after the move. `TestWatchedWriteLeavesTheUploadToTheSibling` checks the 30 seconds without any concurrency.
+
+`TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing` timed out once, and the cause was in the relay. A message that arrived during a `SELECT` was reported
+as a second `EXISTS` in that response, after `UIDNEXT`. The core compares only `UIDNEXT` there, so it entered `IDLE` and got no further report. The response now
+reports no later message. `TestSelectReportsNoMessageBeyondItsNextUID` failed 9 of 10 runs without the fix.

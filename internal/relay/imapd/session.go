@@ -98,6 +98,9 @@ type handler struct {
 	// skipsConfirmation is set if the command says nothing about the mailbox, or
 	// itself confirms that this node still leads.
 	skipsConfirmation bool
+	// isSelection is set if the response gives UIDNEXT. It reports no later message, which
+	// Delta Chat would not fetch; the next command does.
+	isSelection bool
 }
 
 var handlers = map[string]handler{
@@ -107,8 +110,8 @@ var handlers = map[string]handler{
 	"ID":           {states: stateAny, run: (*session).runID, skipsConfirmation: true},
 	"LOGIN":        {states: stateNotAuthenticated, run: (*session).runLogin},
 	"AUTHENTICATE": {states: stateNotAuthenticated, run: (*session).runAuthenticate},
-	"SELECT":       {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, false) }, skipsConfirmation: true},
-	"EXAMINE":      {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, true) }, skipsConfirmation: true},
+	"SELECT":       {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, false) }, skipsConfirmation: true, isSelection: true},
+	"EXAMINE":      {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, true) }, skipsConfirmation: true, isSelection: true},
 	"LIST":         {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runList(c, "LIST") }},
 	"LSUB":         {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runList(c, "LSUB") }},
 	"NAMESPACE":    {states: stateLoggedIn, run: (*session).runNamespace},
@@ -248,7 +251,7 @@ func (s *session) runCommand(isPipelined bool) {
 	c.discardRemainder()
 	c.releaseMemory()
 	s.Gate.Throttle(s.ctx, 1+c.byteCount/bytesPerWorkUnit+min(s.rowCount, maxScanRows)/rowsPerWorkUnit)
-	if s.rowCount = 0; err == nil && s.state == stateSelected {
+	if s.rowCount = 0; err == nil && s.state == stateSelected && !selected.isSelection {
 		if s.reportChanges(c.isUID || !selected.forbidsExpunge); s.state == stateLogout {
 			return // An OK would say that the client is current.
 		}
