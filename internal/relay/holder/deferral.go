@@ -179,6 +179,16 @@ func (r *round) applyRevision() {
 	}
 }
 
+// applyEarlierRedirects skips the addresses that a later burst has replaced once a tag that the upload does not know is
+// delivered. Another holder has then got their successors under this version, whose release record is no longer published.
+func (r *round) applyEarlierRedirects() {
+	for _, newer := range r.memory.newer {
+		if len(newer.replaced) > 0 && !r.upload.listHeldTags().Union(r.upload.delivered).Includes(r.known.delivered) {
+			r.known.newerSkip = r.known.newerSkip.Union(newer.replaced)
+		}
+	}
+}
+
 // awaitsSuccessors lets the holder that has the contacts' new addresses send first. That is usually
 // a failover from this holder, so the time for which it was overdue before does not count.
 func (r *round) awaitsSuccessors(now time.Time) bool {

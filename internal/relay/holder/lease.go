@@ -247,6 +247,7 @@ func (r *round) applyRead(operations []api.RecordOperation, results []api.Record
 		}
 	}
 	r.applyRevision()
+	r.applyEarlierRedirects()
 	r.hasLearned = r.upload.applyEvidence(r.known, now) || r.hasLearned
 	return publishedCount
 }
