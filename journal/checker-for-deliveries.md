@@ -35,3 +35,11 @@ and 6 open updates. A clean shutdown with 16 users caused no resend in 1,200 del
 store every second for a full node, and the three of [updates](update-deliveries.md). Three came from two errors of the checker. It counted a repeat to a contact's new address as a
 second set if a replaced record relay had raised the version. And it took a held update for one to the addresses that the sender knew at the change, although a device redirects it.
 The fetched index now lasts 3 years, so the generator jumps 200 days again.
+
+| Seeds | Commit | Failures |
+|---|---|---|
+| 1,000 from 2,110,000 | With those fixes | 2: two automatic changes for one address, and a large forward that the device had skipped, which the checker took for missing |
+| 2,000 from 2,120,000 | `975390a3` | 2: a standby that had missed the redirect of an earlier version, and a second set that the checker did not recognize as a known limit |
+
+In the last, the contact's relay had left DNS, and only the older version's holder had an open link to it. That is a partition, but the history has it as an outage.
+An arrival more than 6 minutes into an outage now marks it as one.

@@ -261,6 +261,16 @@ func (c *Checker) findSecondSetCause(mover, recipient *user, updates []update) s
 			olderHolds.end = max(olderHolds.end, current.getLatestArrival())
 		}
 	}
+	// A relay that has stored the older version during its outage was cut off from only some holders. One that
+	// has left DNS, for example, keeps its open links.
+	for _, target := range recipient.relays {
+		partial := slices.DeleteFunc(slices.Clone(c.faults.get(target).outages), func(outage interval) bool {
+			return olderHolds.end <= outage.start+forcedReleaseTimeout || olderHolds.end >= outage.end
+		})
+		if s.hasLongOutage(partial) {
+			return causeLongOutage
+		}
+	}
 	for _, holder := range s.holders {
 		faults := c.faults.get(holder)
 		if slices.ContainsFunc(recipient.relays, func(target relay) bool { return s.hasLongOutage(faults.partitions[target]) }) {
