@@ -122,10 +122,11 @@ func TestWrongWallClockMakesNoRelayMinimizable(t *testing.T) {
 			t.Fatalf("%s, IsMinimizable is %t", reason, !expected)
 		}
 	}
-	n.Clock().Jump(10 * day)
+	// A restart after a Jump could lose that uptime, which is saved in the background.
 	n.Clock().Step(400 * day)
-	requireResult("80 days before the date", false)
 	n.RestartWithoutWitnesses(0)
+	n.Clock().Jump(10 * day)
+	requireResult("80 days before the date", false)
 	n.Clock().Jump(81 * day)
 	requireResult("with unfetched chat a day after the date", false)
 	n.Clock().Jump(7 * day)
