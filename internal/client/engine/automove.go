@@ -169,7 +169,8 @@ func (c *Client) replaceAddress(ctx context.Context, replaced profile.Address) e
 	_, err := c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) {
 		decision, err := findDue()
 		if err == nil {
-			err = errors.Join(c.Devices.CheckDeviceLinked(ctx), c.askRelay(ctx, decision))
+			// The relay would otherwise add a target of its choice to a list that a sibling has hidden from it.
+			err = errors.Join(c.Records.ReadRecordRelays(ctx), c.Devices.CheckDeviceLinked(ctx), c.askRelay(ctx, decision))
 		}
 		if err == nil {
 			decision, err = findDue()

@@ -2,8 +2,12 @@ package engine
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -11,10 +15,13 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/automove"
+	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -85,10 +92,9 @@ func TestAutoMoveReplacesOnlyTheClosingAddressAndTellsEachDevice(t *testing.T) {
 	}
 }
 
-func TestSimultaneousAutoMovesMakeOneChange(t *testing.T) {
-	relays, laptop, _ := startChat(t, 3)
-	devices := []*testDevice{laptop, laptop.linkSibling(), laptop.linkSibling()}
-	replaced := laptop.getFirstLogin().Address
+// replaceSimultaneously lets each of devices replace the first address with one on the target of the same index.
+func replaceSimultaneously(t *testing.T, devices []*testDevice, targets []string) {
+	replaced := devices[0].getFirstLogin().Address
 	// Each device stops after its last merge, until all have proposed a change.
 	var proposals, syncs sync.WaitGroup
 	proposals.Add(len(devices))
@@ -102,9 +108,8 @@ func TestSimultaneousAutoMovesMakeOneChange(t *testing.T) {
 		}
 		syncs.Go(func() {
 			defer arrive()
-			// A refusal can send one of them to another relay.
 			_, err := device.changeList(t.Context(), "", func(ctx context.Context) (*move.SavedChange, error) {
-				return device.Moves.SaveReplacement(ctx, replaced, relays.Domain(1+index%2))
+				return device.Moves.SaveReplacement(ctx, replaced, targets[index])
 			})
 			if err != nil && !errors.Is(err, move.ErrAlreadyReplaced) {
 				t.Error(err)
@@ -112,12 +117,110 @@ func TestSimultaneousAutoMovesMakeOneChange(t *testing.T) {
 		})
 	}
 	syncs.Wait()
-	syncDevices(devices...)
-	for _, device := range devices {
-		if addresses, err := device.ListAddresses(); err != nil || len(addresses) != 1 || device.countAutomaticChanges() != 1 {
-			t.Errorf("ListAddresses = %v, %v after %d automatic changes; expected one of each", addresses, err, device.countAutomaticChanges())
-		}
+}
+
+// suggestRecordRelays makes each relay suggest those of domains that are not its own.
+func suggestRecordRelays(domains ...string) func(*relay.Config) {
+	return func(config *relay.Config) {
+		config.Records.SuggestedRelays = slices.DeleteFunc(slices.Clone(domains), func(domain string) bool { return domain == config.Domain })
 	}
+}
+
+func makeSecondRelayStock(t *testing.T) relaytest.Options {
+	return relaytest.Options{StockIndexes: []int{1}, EditNetworkFile: func(file *network.File, authority *testnet.Authority) {
+		startStockWebServer(t, &network.File{Relays: file.Relays[1:]}, authority, time.Now)
+	}}
+}
+
+// A refusal, or a notice that only one device has, can send the devices to different targets.
+func TestSimultaneousAutoMovesMakeOneChange(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		relayCount     int
+		options        relaytest.Options
+		stoppedIndexes []int
+		// targets is nil for the first two record relays.
+		targets []string
+	}{
+		"different targets": {relayCount: 3, targets: []string{"relay2.test", "relay3.test", "relay2.test"}},
+		"a stock target":    {relayCount: 2, options: makeSecondRelayStock(t), targets: []string{"relay2.test", "relay2.test"}},
+		"the record relay is down": {
+			relayCount: 4, options: relaytest.Options{Configure: suggestRecordRelays("relay4.test")}, stoppedIndexes: []int{3}, targets: []string{"relay2.test", "relay3.test"},
+		},
+		"the targets are record relays": {
+			relayCount: 5, options: relaytest.Options{Configure: suggestRecordRelays("relay2.test", "relay3.test", "relay4.test", "relay5.test")},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relays := relaytest.Start(t, test.relayCount, test.options)
+			devices := []*testDevice{createTestDevice(t, relays, 0)}
+			if test.targets == nil {
+				a, err := devices[0].Records.ReadAccount()
+				requireNoError(t, err)
+				test.targets = a.State.ListRecordRelays()[:2]
+			}
+			for range test.targets[1:] {
+				devices = append(devices, devices[0].linkSibling())
+			}
+			for _, index := range test.stoppedIndexes {
+				relays.Stop(index)
+			}
+			replaceSimultaneously(t, devices, test.targets)
+			syncDevices(devices...)
+			for _, device := range devices {
+				if addresses, err := device.ListAddresses(); err != nil || len(addresses) != 1 || device.countAutomaticChanges() != 1 {
+					t.Errorf("ListAddresses = %v, %v after %d automatic changes; expected one of each", addresses, err, device.countAutomaticChanges())
+				}
+			}
+		})
+	}
+}
+
+// staleRecordTransport stands for an own relay that forwards no record operation, and reports that none has found news.
+type staleRecordTransport struct{ http.RoundTripper }
+
+func (s staleRecordTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !strings.HasSuffix(request.URL.Path, api.PathRecordExchange) {
+		return s.RoundTripper.RoundTrip(request)
+	}
+	var exchange api.RecordExchange
+	if err := json.NewDecoder(request.Body).Decode(&exchange); err != nil {
+		return nil, err
+	}
+	recorder := httptest.NewRecorder()
+	recorder.Header().Set("Content-Type", "application/json")
+	err := json.NewEncoder(recorder).Encode(api.RecordResults{Results: make([]api.RecordResult, len(exchange.Operations))})
+	return recorder.Result(), err
+}
+
+func TestRelayThatWithholdsAHiddenMoveCannotMoveASibling(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 4, relaytest.Options{Configure: suggestRecordRelays("relay4.test")})
+	laptop := createTestDevice(t, relays, 0)
+	phone := laptop.linkSibling()
+	planAutoMove(t, []string{"relay2.test"}, phone)
+	left := phone.getFirstLogin().Address
+	_, err := laptop.Move(t.Context(), "relay3.test", move.Options{NoForward: true})
+	requireNoError(t, err)
+	passSpread(relays)
+	phone.API = api.NewClient(staleRecordTransport{phone.Tunnels})
+	if err := phone.replaceAddress(t.Context(), left); !errors.Is(err, errNotDue) {
+		t.Errorf("replaceAddress returned %v, expected errNotDue", err)
+	}
+	phone.requireDomains("relay3.test")
+}
+
+func TestAutoMoveLeavesAMinimalRelayWithItsMail(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	bob.importDevice(alice)
+	bob.sendText(alice, "before the closing date", chat.MessageStateSubmitted)
+	announceClosing(t, relays, 0, "relay2.test")
+	relays.WaitUntilSettled()
+	relays.Minimize(0)
+	passSpread(relays)
+	alice.syncAndExpectInbox("before the closing date")
+	alice.requireDomains("relay2.test")
 }
 
 func TestAutoMoveTriesTheNextTargetAndReportsIfAllRefuse(t *testing.T) {

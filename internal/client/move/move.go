@@ -345,6 +345,7 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	if change.IsAutomatic() && !slices.Contains(changed.State.ListAddresses(), change.Removed[0]) {
 		return saved, ErrAlreadyReplaced
 	}
+	previous := changed.State.Clone()
 	if err := changed.State.AddChange(change); err != nil {
 		return saved, err
 	}
@@ -359,7 +360,7 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 		proposal.Replaced = change.Removed[0]
 	}
 	if c.Emit(proposal); change.IsAutomatic() {
-		if isTaken, err := p.proxy.ClaimReplacement(ctx, changed, proposal.Replaced); isTaken || err != nil {
+		if isTaken, err := c.Records.ClaimReplacement(ctx, previous, changed, proposal.Replaced); isTaken || err != nil {
 			return saved, cmp.Or(err, ErrAlreadyReplaced)
 		}
 	}

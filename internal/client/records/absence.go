@@ -43,17 +43,30 @@ func (c *Service) readAfterAbsence(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	last, hosts := getLastRecordRequest(a), slices.DeleteFunc(slices.Clone(a.State.ListRecordRelays()), func(host string) bool {
-		return slices.ContainsFunc(a.State.ListAddresses(), func(own profile.Address) bool { return own.Domain() == host })
-	})
-	if last.IsZero() || c.GetCorrectedTime(a).Sub(last) < longAbsence || !a.State.HasSiblings() || len(hosts) == 0 {
+	if last := getLastRecordRequest(a); last.IsZero() || c.GetCorrectedTime(a).Sub(last) < longAbsence || !a.State.HasSiblings() {
 		return nil
 	}
-	results, err := c.NewRecordProxy().mergeCopies(ctx, a, hosts, nil)
-	if err != nil || ctx.Err() != nil {
+	if err := c.ReadRecordRelays(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
 	c.absence.readAt = c.Clock.Now()
+	return nil
+}
+
+// ReadRecordRelays merges the account record from the record relays if the device has siblings. It uses no own
+// relay, since one that a sibling has left could withhold that change. A relay's failure is no error.
+func (c *Service) ReadRecordRelays(ctx context.Context) error {
+	a, err := c.ReadAccount()
+	if err != nil || !a.State.HasSiblings() {
+		return err
+	}
+	hosts := slices.DeleteFunc(slices.Clone(a.State.ListRecordRelays()), func(host string) bool {
+		return slices.ContainsFunc(a.State.ListAddresses(), func(own profile.Address) bool { return own.Domain() == host })
+	})
+	results, err := c.NewRecordProxy().mergeCopies(ctx, a, hosts, nil)
+	if err != nil || ctx.Err() != nil || len(results) == 0 {
+		return err
+	}
 	return c.UpdateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
 		for _, result := range results {
 			if result.State != nil && stored.State.Merge(result.State) {

@@ -41,17 +41,23 @@ func (s *StoredAccount) hadChange(id api.ID) bool {
 	return slices.ContainsFunc(s.changes, func(known account.Change) bool { return known.ID == id })
 }
 
-// ClaimReplacement writes changed, whose newest change removes replaced, to one copy of the account record: on
-// the first record relay that answers, or else on the relay of the newest address. If that copy has no such address
-// any more, it merges the copy into the profile instead, and isTaken is true. One relay thus serializes the devices.
+// ClaimReplacement writes changed, whose newest change removes replaced from previous, to one copy of the account
+// record. If that copy has no such address any more, it merges the copy into the profile instead, and isTaken is true.
 //
-// The failure of all relays is no error: the change then merges like any concurrent one.
-func (p *RecordProxy) ClaimReplacement(ctx context.Context, changed *announce.Account, replaced profile.Address) (isTaken bool, err error) {
-	login := changed.ListMailboxes()[0].Credentials
-	for _, host := range append(slices.Clone(changed.State.ListRecordRelays()), login.Address.Domain()) {
-		result, isTaken := p.claimCopy(ctx, login, host, changed, replaced)
+// One relay thus serializes the devices: the first that answers among the record relays and the own relays of previous,
+// which are the same whichever target a device has selected. The new relay comes last.
+// The failure of all is no error: the change then merges like any concurrent one.
+func (c *Service) ClaimReplacement(ctx context.Context, previous *account.State, changed *announce.Account, replaced profile.Address) (isTaken bool, err error) {
+	proxy, hosts := c.NewRecordProxy(), slices.Clone(previous.ListRecordRelays())
+	for _, own := range slices.Concat(previous.ListAddresses(), changed.State.ListAddresses()) {
+		if !slices.Contains(hosts, own.Domain()) {
+			hosts = append(hosts, own.Domain())
+		}
+	}
+	for _, host := range hosts {
+		result, isTaken := proxy.claimCopy(ctx, host, changed, replaced)
 		if isTaken {
-			return true, p.client.applySiblingWrite(ctx, result)
+			return true, c.applySiblingWrite(ctx, result)
 		} else if result.Err == nil {
 			break
 		}
@@ -59,25 +65,24 @@ func (p *RecordProxy) ClaimReplacement(ctx context.Context, changed *announce.Ac
 	return false, nil
 }
 
-// claimCopy runs the compare-and-swap loop on host, through the relay of login. The result has
-// the copy if it is taken, and otherwise only a failure.
-func (p *RecordProxy) claimCopy(ctx context.Context, login api.Credentials, host string, changed *announce.Account, replaced profile.Address) (_ announce.CopyResult, isTaken bool) {
+// claimCopy runs the compare-and-swap loop on host. The result has the copy if it is taken, and otherwise only a failure.
+func (p *RecordProxy) claimCopy(ctx context.Context, host string, changed *announce.Account, replaced profile.Address) (_ announce.CopyResult, isTaken bool) {
 	keys, written, expected := p.client.deriveAccountRecord(), changed.State.Clone(), changed.Progress.Copies[host].Sequence
 	for range maxSwapAttempts {
 		sealed, err := keys.seal(written, max(uint64(max(p.client.Clock.Now().UnixMilli(), 1)), expected+1))
 		if err != nil {
 			return announce.CopyResult{Err: err}, false
 		}
-		response := p.sendOperations(ctx, login, []api.RecordOperation{{Relay: host, Key: keys.signer.Key(), IfSequence: &expected, Write: &sealed}})
+		results, err := p.Exchange(ctx, changed, []api.RecordOperation{{Relay: host, Key: keys.signer.Key(), IfSequence: &expected, Write: &sealed}})
 		switch {
-		case response.err != nil:
-			return announce.CopyResult{Err: response.err}, false
-		case response.results[0].Error == nil:
+		case err != nil:
+			return announce.CopyResult{Err: err}, false
+		case results[0].Error == nil:
 			return announce.CopyResult{}, false
-		case response.results[0].Error.Code != api.CodeConflict:
-			return announce.CopyResult{Err: response.results[0].Error}, false
+		case results[0].Error.Code != api.CodeConflict:
+			return announce.CopyResult{Err: results[0].Error}, false
 		}
-		stored := keys.open(host, response.results[0].Record)
+		stored := keys.open(host, results[0].Record)
 		if stored.Err != nil {
 			return stored, false
 		}
