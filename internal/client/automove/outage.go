@@ -9,9 +9,9 @@ import (
 	"example.org/vostok/internal/client/profile"
 )
 
-// FetchOutage asks observers about the relay at domain, and returns the longest outage that one
-// reports. It returns nil if none answers, as when the device is offline.
-func FetchOutage(ctx context.Context, client *api.Client, observers []string, domain string) (longest *api.OutageReport) {
+// FetchOutage asks observers about the relay at domain, and returns the longest outage and the latest
+// closing date that any reports. It returns nil if none answers, as when the device is offline.
+func FetchOutage(ctx context.Context, client *api.Client, observers []string, domain string) (combined *api.OutageReport) {
 	ctx, cancel := context.WithTimeout(ctx, profile.DirectReadTimeout)
 	defer cancel()
 	reports := make([]*api.OutageReport, len(observers))
@@ -25,9 +25,11 @@ func FetchOutage(ctx context.Context, client *api.Client, observers []string, do
 	}
 	requests.Wait()
 	for _, report := range reports {
-		if longest = cmp.Or(longest, report); report != nil && report.Duration > longest.Duration {
-			longest = report
+		if combined = cmp.Or(combined, report); report != nil {
+			if combined.Duration = max(combined.Duration, report.Duration); report.ClosingDate.After(combined.ClosingDate) {
+				combined.ClosingDate = report.ClosingDate
+			}
 		}
 	}
-	return longest
+	return combined
 }
