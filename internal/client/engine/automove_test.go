@@ -20,6 +20,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
@@ -119,9 +120,10 @@ func replaceSimultaneously(t *testing.T, devices []*testDevice, targets []string
 	syncs.Wait()
 }
 
-// suggestRecordRelays makes each relay suggest those of domains that are not its own.
+// suggestRecordRelays makes each relay suggest only those of domains that are not its own.
 func suggestRecordRelays(domains ...string) func(*relay.Config) {
 	return func(config *relay.Config) {
+		config.Records.UsesPublicList = false
 		config.Records.SuggestedRelays = slices.DeleteFunc(slices.Clone(domains), func(domain string) bool { return domain == config.Domain })
 	}
 }
@@ -177,6 +179,36 @@ func TestSimultaneousAutoMovesMakeOneChange(t *testing.T) {
 	}
 }
 
+// The stock relay writes no record, and the closed one cannot.
+func TestLateDeviceFindsTheAutoMoveInItsStockMailbox(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, makeSecondRelayStock(t))
+	laptop := createTestDevice(t, relays, 0)
+	phone := laptop.linkSibling()
+	planAutoMove(t, []string{"relay2.test"}, laptop, phone)
+	relays.Stop(0)
+	passSpread(relays)
+	syncDevices(laptop)
+	relays.WaitUntil("the new mailbox has the account state", func() bool { return len(relays.FetchMail(laptop.getFirstLogin())) > 0 })
+	syncDevices(phone)
+	phone.requireDomains("relay2.test")
+	if count := phone.countAutomaticChanges(); count != 1 {
+		t.Errorf("the account has %d automatic changes, expected 1", count)
+	}
+}
+
+func TestKnownIssueSimultaneousAutoMovesShareNoCopy(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 4, relaytest.Options{Configure: suggestRecordRelays("relay4.test")})
+	laptop := createTestDevice(t, relays, 0)
+	phone := laptop.linkSibling()
+	relays.Stop(0)
+	relays.Stop(3)
+	replaceSimultaneously(t, []*testDevice{laptop, phone}, []string{"relay2.test", "relay3.test"})
+	first, second := laptop.getFirstLogin().Address, phone.getFirstLogin().Address
+	knownissue.ExpectFailure(t, first == second, "the devices have moved to %s and %s, expected one address", first, second)
+}
+
 // staleRecordTransport stands for an own relay that forwards no record operation, and reports that none has found news.
 type staleRecordTransport struct{ http.RoundTripper }
 
@@ -209,6 +241,23 @@ func TestRelayThatWithholdsAHiddenMoveCannotMoveASibling(t *testing.T) {
 		t.Errorf("replaceAddress returned %v, expected errNotDue", err)
 	}
 	phone.requireDomains("relay3.test")
+}
+
+func TestNoticeSuggestsNoRelayThatTheUserHasLeft(t *testing.T) {
+	relays, alice, _ := startChat(t, 3)
+	alice.moveTo(1)
+	announceClosing(t, relays, 1, "relay1.test", "relay3.test")
+	relays.WaitUntil("the device has the notice", func() bool {
+		syncDevices(alice)
+		return len(listEvents[ShutdownAnnounced](alice)) > 0
+	})
+	notices, err := alice.ListShutdownNotices()
+	requireNoError(t, err)
+	for _, notice := range []ShutdownNotice{notices[0], listEvents[ShutdownAnnounced](alice)[0].Notice} {
+		if !slices.Equal(notice.SuggestedRelays, []string{"relay3.test"}) {
+			t.Errorf("SuggestedRelays = %v, expected only relay3.test", notice.SuggestedRelays)
+		}
+	}
 }
 
 func TestAutoMoveLeavesAMinimalRelayWithItsMail(t *testing.T) {

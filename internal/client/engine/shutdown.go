@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/profile"
@@ -23,11 +24,18 @@ const (
 
 // ShutdownNotice says that one of the user's relays is going to close.
 type ShutdownNotice struct {
-	Relay           string    `json:"relay"`
-	Date            time.Time `json:"date"`
-	SuggestedRelays []string  `json:"suggested_relays,omitempty"`
+	Relay string    `json:"relay"`
+	Date  time.Time `json:"date"`
+	// SuggestedRelays omits the relays that the user has left.
+	SuggestedRelays []string `json:"suggested_relays,omitempty"`
 	// Message is the operator's own text. It is untrusted, and can have several lines.
 	Message string `json:"message,omitempty"`
+}
+
+// omitLeftRelays converts a stored notice, which has all suggestions, to the one that the user sees.
+func omitLeftRelays(stored ShutdownNotice, state *account.State) ShutdownNotice {
+	stored.SuggestedRelays = slices.DeleteFunc(slices.Clone(stored.SuggestedRelays), state.HasLeft)
+	return stored
 }
 
 // ShutdownAnnounced is the event for a notice from the relay of a current address.
@@ -71,7 +79,7 @@ func (c *Client) saveNotice(tx *store.Tx, mailbox profile.Address, shutdown *api
 			return err
 		}
 		if slices.Contains(a.State.ListAddresses(), mailbox) {
-			c.EmitOnCommit(tx, ShutdownAnnounced{added})
+			c.EmitOnCommit(tx, ShutdownAnnounced{omitLeftRelays(added, a.State)})
 			tx.NotifyWatcher() // The fetched index of a closing relay is copied more often.
 		}
 	}
@@ -165,6 +173,9 @@ func (c *Client) ListShutdownNotices() ([]ShutdownNotice, error) {
 		a, err := records.LoadAccount(tx)
 		if err != nil {
 			return nil, err
+		}
+		for index, stored := range notices {
+			notices[index] = omitLeftRelays(stored, a.State)
 		}
 		domains := listDomains(a.State.ListAddresses())
 		return slices.DeleteFunc(notices, func(stored ShutdownNotice) bool { return !slices.Contains(domains, stored.Relay) }), nil

@@ -44,6 +44,10 @@ func (p *pass) prepareReplacement(ctx context.Context, change *account.Change) e
 		return err
 	}
 	a, err := p.Records.ReadAccount()
+	if isStock := len(change.Added) > 0 && p.created == ""; err == nil && isStock && a.State.HasSiblings() {
+		// A sibling that has moved there after the old relay's end could write no record, but has mailed its state.
+		err = p.readStateMail(ctx, change.Added[0])
+	}
 	if err != nil {
 		return err
 	}

@@ -1,14 +1,18 @@
 package move
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -71,6 +75,38 @@ func (c *Service) mailAccountState(ctx context.Context, a *announce.Account) err
 		}
 		return tx.DeleteState(stateMailRequestName)
 	})
+}
+
+// readStateMail merges the account states among the first mails of login, which is no mailbox of the profile yet.
+func (c *Service) readStateMail(ctx context.Context, login api.Credentials) error {
+	session, err := fetch.Dial(ctx, c.Network, login.Address, login.Password)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	applyStates := func(mails []chat.IncomingMail) error {
+		return c.Store.Update(ctx, func(tx *store.Tx) (err error) {
+			for _, incoming := range mails {
+				if received := incoming.Received; incoming.Err != nil || received == nil || received.Kind != pgpmime.KindChat ||
+					received.Sender.Fingerprint() != c.Fingerprint() || received.Headers[chat.HeaderAccountSync] == "" {
+					continue
+				}
+				if err = errors.Join(err, chat.CheckSignature(tx, &incoming)); err == nil && incoming.Err == nil {
+					err = c.ApplyAccountSync(tx, &incoming)
+				}
+			}
+			return err
+		})
+	}
+	// An error also keeps Fetch from marking the batch as stored.
+	errFirstBatchRead := errors.New("the first batch is read")
+	err = session.Fetch(ctx, 0, func(batch []fetch.Message) error {
+		return cmp.Or(c.Outgoing.Chat.DecodeBatch(batch, applyStates), errFirstBatchRead)
+	})
+	if errors.Is(err, errFirstBatchRead) {
+		return nil
+	}
+	return err
 }
 
 // ApplyAccountSync merges the state in a mail that the user's key has signed.
