@@ -15,7 +15,8 @@ and that 350,000 accounts must not act in the same minute.
 | Changes with one ID merge, and the later time wins | Not built: the earlier version would vanish from the history from which the release record is computed, although a holder may have its upload. |
 | Equal login and ID, and nothing else | The list is right, but there are two changes and two uploads, and a refusal of one device gives the account two addresses. |
 | A compare-and-swap on the target's copy of the account record | The first version (e8f6d28f). In 363 generated runs with 552 moves, it made two changes in one run with record relays: two devices returned together, only one had the notice, and they claimed on different relays. |
-| A compare-and-swap on the first record relay that answers (kept) | One more request between relays per move. The loser leaves an empty account behind if its target was another. |
+| A compare-and-swap on the first record relay that answers | It took the record relays from after the change, and went only through the new relay. Two devices that synced together made two changes in 4 of 4 runs with Postfix and Dovecot as the target, and in 1 of 5 with different targets and the record relays down. A target that is a record relay also changes the order. |
+| The same among the record relays and own relays from before the change, through any own relay (kept) | One change in all of those runs. One more request between relays per move. The loser leaves an empty account behind if its target was another. |
 
 The login is still derived, so a crash after the sign-up costs no second account. The devices start 20 seconds apart, so
 that normally only one signs up and encrypts the updates. That does nothing for devices that return together after the time.
@@ -23,6 +24,12 @@ that normally only one signs up and encrypts the updates. That does nothing for 
 Two of those 363 runs had no record relays, and there the devices never found each other again: one had moved, and the other, which knew only
 the dead relay, selected a partner. Two rules removed that. A device without a working record relay reads the account record
 on all of its candidates. And once a device without the notice can move too, all devices put the partners before the suggestions.
+
+After a move from a dead relay to a stock relay, no record has the change. A sibling that returned 40 minutes later made its own, and the contact got a
+second update, in 2 of 2 runs. The sibling derives the same login, so it now reads the first batch of that mailbox, where the first device's state is.
+
+The merge before a move went through the relay that asks for the move. After a sibling's `move --no-forward`, that relay could withhold the change, suggest an
+accomplice, and so get into the hidden list. A direct read of the record relays costs three TLS handshakes per move of an account with several devices.
 
 ## The weights
 
@@ -43,6 +50,7 @@ read that relay's partners. They are now stored from the answer to the sign-up, 
 The first version acted on a partner's closing date only if the partner also reported an outage, which takes one to two hours, and then spread those moves over another hour. Devices that have
 missed a whole notice period return at different times anyway, so they now move at once.
 
-The checker knew one kind of device without a relay: one that stays so to the end. An automatic move ends that state, so the period now ends there.
+The checker knew one kind of device without a relay: one that stays so to the end. For a while it also exempted the time until such a device's own automatic move.
+Since devices look for the record on their targets, that would only hide a failure of the search, and 310 fresh automatic seeds pass without it. It is removed.
 
 The demo failed at first, because the scheduler rounded every wait up to 5 seconds.

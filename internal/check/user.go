@@ -268,36 +268,15 @@ func (c *Checker) resolveUser(owner *user) {
 	owner.relays, owner.recordRelays = removeDuplicates(owner.relays), removeDuplicates(owner.recordRelays)
 	owner.burstCount = c.countBursts(owner)
 	for _, current := range owner.devices {
-		current.isolation = c.listIsolations(current)
+		current.isolation = c.findIsolation(current)
 	}
 }
 
-// listIsolations returns when a device that has missed a sibling's change cannot learn of it. Only its
-// own automatic move gives it a relay again.
-func (c *Checker) listIsolations(target *device) (isolations intervals) {
-	for _, move := range target.owner.automaticEvents {
-		if move.Device != target.index || move.Kind != history.ChangeProposed {
-			continue
-		}
-		var version uint32
-		for _, event := range target.accountEvents {
-			if event.List != 0 && event.At < move.At {
-				version = event.Version
-			}
-		}
-		isolations = append(isolations, c.findIsolation(target, version, move.At)...)
-	}
-	if target.isAudited() {
-		isolations = append(isolations, c.findIsolation(target, target.audited.version, forever)...)
-	}
-	return isolations.merge()
-}
-
-// findIsolation is listIsolations for a device that has the list of version until end.
-func (c *Checker) findIsolation(target *device, version uint32, end time.Duration) intervals {
+// findIsolation returns since when a device that has missed a sibling's change can no longer learn of it.
+func (c *Checker) findIsolation(target *device) intervals {
 	owner := target.owner
-	known := owner.findList(version)
-	if known == owner.getFinalList() || owner.lists[slices.Index(owner.lists, known)+1].at >= end {
+	known := owner.findList(target.audited.version)
+	if !target.isAudited() || known == owner.getFinalList() {
 		return nil
 	}
 	start, sources := -forever, slices.Concat(known.relays, owner.listKnownRecordRelays(known))
@@ -313,10 +292,10 @@ func (c *Checker) findIsolation(target *device, version uint32, end time.Duratio
 	for _, loss := range target.losses {
 		since = max(since, loss.end)
 	}
-	if start >= end || since < start && c.findSessionEnd([]*device{target}, sources, since) < start {
+	if since < start && c.findSessionEnd([]*device{target}, sources, since) < start {
 		return nil
 	}
-	return intervals{{start, end}}
+	return intervals{{start, forever}}
 }
 
 func removeDuplicates[Value cmp.Ordered](values []Value) []Value {
