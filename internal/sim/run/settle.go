@@ -28,6 +28,9 @@ type stalledCount struct {
 
 // isStalled reports whether the number of released uploads has been constant for stallTimeout.
 func (s *stallDetector) isStalled(status server.Status, now time.Time) bool {
+	if status.Cluster != nil && !status.IsServing {
+		return false // A follower reports no uploads, which must not count as progress.
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.counts == nil {

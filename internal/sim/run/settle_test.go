@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/server"
 )
 
@@ -39,6 +40,7 @@ func TestUploadsAreStalledOnlyWithoutProgress(t *testing.T) {
 		elapsed  time.Duration
 		expected bool
 	}{{5, 0, false}, {4, stallTimeout, false}, {4, stallTimeout + time.Second, false}, {4, 2 * stallTimeout, true}} {
+		stalls.isStalled(server.Status{Domain: "a.test", Cluster: &replica.Status{}}, start.Add(step.elapsed))
 		if actual := stalls.isStalled(server.Status{Domain: "a.test", ReleasedAnnouncements: step.count}, start.Add(step.elapsed)); actual != step.expected {
 			t.Errorf("isStalled is %t at %+v", actual, step)
 		}
