@@ -52,7 +52,7 @@ func (e *Evidence) findOverdueVersion(a *Account, timers Timers, now time.Time) 
 		(&Account{State: earlier.State}).ComputeKeyEpoch() == a.ComputeKeyEpoch()
 }
 
-// ListFailoverQuestions asks whether the previous burst has arrived, once its failover is due and no holder of it
+// ListFailoverQuestions asks whether the previous burst or a later version has arrived, once its failover is due and no holder of it
 // answers. The required version is that failover, so an absent update ends its hold. isAwaited means that it is not due yet.
 func (e *Evidence) ListFailoverQuestions(a *Account, assessment *Assessment, answers []Answer, key account.DeliveryKey, timers Timers, now time.Time) (questions []Question, isAwaited bool) {
 	timers = timers.withDefaults()
@@ -67,13 +67,17 @@ func (e *Evidence) ListFailoverQuestions(a *Account, assessment *Assessment, ans
 	} else if now.Before(failoverAt) {
 		return nil, true
 	}
+	// Once any of these has arrived, the failover is complete, and a further change is held as usual.
+	versions := slices.DeleteFunc(a.ListRecentVersions(timers)[1:], func(other DueVersion) bool { return other.Version < earlier.Version })
 	for _, contact := range assessment.pending {
 		notations := contact.readNotations()
 		for _, target := range contact.current {
 			// A drain may have brought the update of a former address.
 			for _, source := range append([]Target{target}, contact.former...) {
 				asked := ledger.ListedAddress{Address: target.Address, IsFlagged: notations.IsFlagged(target.Address)}
-				questions = append(questions, Question{contact.Fingerprint, asked, key.DeriveUpdateID(source.Tag, notations.Salt, earlier.Version)})
+				for _, other := range versions {
+					questions = append(questions, Question{contact.Fingerprint, asked, key.DeriveUpdateID(source.Tag, notations.Salt, other.Version)})
+				}
 			}
 		}
 	}
