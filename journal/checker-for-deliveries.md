@@ -42,4 +42,7 @@ The fetched index now lasts 3 years, so the generator jumps 200 days again.
 | 2,000 from 2,120,000 | `975390a3` | 2: a standby that had missed the redirect of an earlier version, and a second set that the checker did not recognize as a known limit |
 
 In the last, the contact's relay had left DNS, and only the older version's holder had an open link to it. That is a partition, but the history has it as an outage.
-An arrival more than 6 minutes into an outage now marks it as one.
+An arrival more than 6 minutes into an outage now marks it as one. At first any relay of the contact counted, so a contact with a dead former relay exempted
+every second set. Only the relay that stored the older version counts now.
+
+Seed 523 then showed that the early end of a hold after a lost burst applied to every further change, because only the lost version was queried. The query now covers the later versions too.

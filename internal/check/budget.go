@@ -58,7 +58,7 @@ func (c *Checker) checkReceivedUpdates(recipient *user, updates []update) {
 		return
 	}
 	c.summary.Promises.Budget.Checked++
-	if versionCount <= mover.burstCount || countSets(mover, updates) <= mover.burstCount {
+	if versionCount <= mover.burstCount || countSets(mover, recipient, updates) <= mover.burstCount {
 		return
 	}
 	c.attributeRepeat(mover, recipient, updates)
@@ -70,15 +70,17 @@ func (c *Checker) checkReceivedUpdates(recipient *user, updates []update) {
 }
 
 // countSets counts the lists of updates. A replaced record relay raises the version, so an update to a contact's new address
-// can have another one than that to their former address. Only within one mailbox does each version count.
-func countSets(mover *user, updates []update) (count int) {
+// can have another one than that to their former address. Each version counts within the addresses that recipient added together.
+func countSets(mover, recipient *user, updates []update) (count int) {
 	type location struct {
-		list    *ownList
-		mailbox uint64
+		list *ownList
+		// additionIndex is that of the recipient's first list with the mailbox.
+		additionIndex int
 	}
 	versions, maxCounts := map[location][]uint32{}, map[*ownList]int{}
 	for _, current := range updates {
-		key := location{mover.findList(current.version), current.mailbox}
+		additionIndex := slices.IndexFunc(recipient.lists, func(list *ownList) bool { return slices.Contains(list.mailboxes, current.mailbox) })
+		key := location{mover.findList(current.version), additionIndex}
 		versions[key] = removeDuplicates(append(versions[key], current.version))
 		maxCounts[key.list] = max(maxCounts[key.list], len(versions[key]))
 	}
@@ -248,6 +250,17 @@ func (s surplus) hasFormerRelayReturned() bool {
 	return false
 }
 
+// wasStoredInLongOutage reports whether the relay of older's mailbox stored it over forcedReleaseTimeout into its own outage.
+// That relay was cut off from only some holders. One that has left DNS, for example, keeps its open links.
+func (s surplus) wasStoredInLongOutage(older update) bool {
+	return slices.ContainsFunc(s.recipient.lists, func(list *ownList) bool {
+		index := slices.Index(list.mailboxes, older.mailbox)
+		return index >= 0 && slices.ContainsFunc(s.faults.get(list.relays[index]).outages, func(outage interval) bool {
+			return outage.start+forcedReleaseTimeout < older.arrival && older.arrival+arrivalPrecision < outage.end
+		})
+	})
+}
+
 // findSecondSetCause returns the limit under which one burst may cost two of updates, or "".
 func (c *Checker) findSecondSetCause(mover, recipient *user, updates []update) string {
 	s := c.newSurplus(mover, recipient, updates)
@@ -259,16 +272,9 @@ func (c *Checker) findSecondSetCause(mover, recipient *user, updates []update) s
 	for _, current := range updates {
 		if current.version < updates[len(updates)-1].version {
 			olderHolds.end = max(olderHolds.end, current.getLatestArrival())
-		}
-	}
-	// A relay that has stored the older version during its outage was cut off from only some holders. One that
-	// has left DNS, for example, keeps its open links.
-	for _, target := range recipient.relays {
-		partial := slices.DeleteFunc(slices.Clone(c.faults.get(target).outages), func(outage interval) bool {
-			return olderHolds.end <= outage.start+forcedReleaseTimeout || olderHolds.end >= outage.end
-		})
-		if s.hasLongOutage(partial) {
-			return causeLongOutage
+			if s.wasStoredInLongOutage(current) {
+				return causeLongOutage
+			}
 		}
 	}
 	for _, holder := range s.holders {

@@ -110,6 +110,32 @@ func TestBudgetAndRepeats(t *testing.T) {
 	})
 }
 
+func TestOutageExemptsASecondSetOnlyAtTheRelayThatStoredTheFirst(t *testing.T) {
+	common := slices.Concat(moveAlice(), changeList(9*time.Minute, alice, movedList, movedVersion+1, "alice@m.test"),
+		events{deliverUpdate(13*time.Minute, movedVersion, 1), deliverUpdate(30*time.Minute, movedVersion+1, 2)})
+	addAddress := changeList(time.Second, bob, initialAddresses[bob], 2, initialAddresses[bob]+",bob@d.test")
+	runCases(t, common, []testCase{
+		{"stored late in the outage", events{failRelay("b.test", 5*time.Minute, 29*time.Minute, history.Outage)}, causeLongOutage},
+		{"stored early in the outage", events{failRelay("b.test", 10*time.Minute, 29*time.Minute, history.Outage)}, "budget"},
+		{"another relay of the contact has died", append(addAddress, removeRelay("d.test", 5*time.Minute)), "budget"},
+	})
+}
+
+func TestRaisedVersionIsNoSecondSetOnlyAtANewAddress(t *testing.T) {
+	deliverTo := func(mailbox string, arrival time.Duration, version uint32) history.Event {
+		event := deliverUpdate(arrival, version, version)
+		event.Mailbox = history.Digest(mailbox)
+		return event
+	}
+	common := slices.Concat(moveAlice(), changeList(time.Second, bob, initialAddresses[bob], 2, "bob@d.test,bob@e.test"),
+		events{deliverTo("bob@e.test", 20*time.Minute, movedVersion+1)})
+	runCases(t, common, []testCase{
+		{"former address", events{deliverTo(initialAddresses[bob], 13*time.Minute, movedVersion)}, ""},
+		{"address of the same change", events{deliverTo("bob@d.test", 13*time.Minute, movedVersion)}, "budget"},
+		{"same address", events{deliverTo("bob@e.test", 13*time.Minute, movedVersion)}, "budget"},
+	})
+}
+
 func TestEachAddressOfAContactGetsOneSlice(t *testing.T) {
 	deliver := func(uid uint32) history.Event {
 		event := deliverUpdate(13*time.Minute, movedVersion, uid)
