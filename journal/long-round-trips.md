@@ -45,3 +45,22 @@ The first runs of `scenarios/cascade` failed because of the simulator:
 The slowest chat between movers is mail that the second relay had stored before it died. Its sender notices that only at the next survey, within 10 minutes.
 
 A run with 10,000 accounts, whose waves took 2 minutes each, fell behind its schedule on a machine with a load of over 140, and was stopped.
+
+## Result on one busy machine
+
+A fifth of the scenario ran with the code of `a7c9d0a9`: 4,000 accounts with 200 contacts on 30 relays, waves of 3 minutes, a hold of 6, and the partition from minute 14 to 19.
+The machine's load was 100 to 250. The run **passed**, with 305,234 pairs, 8,900 messages and no exemption. It preceded the last three fixes above.
+To let it settle, the dead relays' queues on two relays were purged after the schedule, and the followers' status sockets were linked to their leaders'. That spoils only the later counters.
+
+| | Measured | Target | Result |
+|---|---|---|---|
+| Chat between movers, p99 from the scheduled send or the later move | 418 s | 300 s | **missed** |
+| The same from the actual send, computed from the history, with recipients who came online to move | 176 s | | |
+| Chat on a healthy path, p50 and p99 | 0.14 s, 20 s | 1 s | **missed** |
+| Peak cores and memory of a node | 0.36, 386 MiB | 4, 2 GiB | met, at 1/500 of the size |
+| Record reads: peak, and time from the last change to a tenth | 1,801/s, 211 s | 30 min | met |
+
+The first miss is mostly the simulated users who waited for their saved change. Most of the second is time before a message was even saved, during the second wave, which suggests starved client processes.
+Neither has been measured again.
+
+While record relays were down or cut off, the devices' backoff made 2 million lookups, or 1,200 per change. Their own relays answered them with 185,000 reads, all other reads included.
