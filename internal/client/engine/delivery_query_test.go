@@ -26,12 +26,13 @@ type queryRecorder struct {
 	next  http.RoundTripper
 	mutex sync.Mutex
 	ids   []api.DeliveryID
-	// ignoredLogin is an address whose requests are not recorded.
-	ignoredLogin string
+	// formerIDs has, in place of ids, those of the requests of formerLogin.
+	formerLogin string
+	formerIDs   []api.DeliveryID
 }
 
 func (r *queryRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
-	if login, _, _ := request.BasicAuth(); request.URL.Path == api.PathDeliveries && login != r.ignoredLogin {
+	if request.URL.Path == api.PathDeliveries {
 		var decoded api.DeliveryRequest
 		body, err := request.GetBody()
 		if err == nil {
@@ -42,7 +43,11 @@ func (r *queryRecorder) RoundTrip(request *http.Request) (*http.Response, error)
 		}
 		r.mutex.Lock()
 		for _, query := range decoded.Queries {
-			r.ids = append(r.ids, query.IDs...)
+			if login, _, _ := request.BasicAuth(); login == r.formerLogin {
+				r.formerIDs = append(r.formerIDs, query.IDs...)
+			} else {
+				r.ids = append(r.ids, query.IDs...)
+			}
 		}
 		r.mutex.Unlock()
 	}
@@ -219,7 +224,7 @@ func TestNewAddressIsNotUsedToAskAboutEarlierDeliveries(t *testing.T) {
 	alice.sendDraft(chat.Draft{Contact: carol.Fingerprint(), Text: "1"})
 	alice.syncUntilDelivery(chat.DeliveryDelivered)
 	earlierIDs := recorder.takeIDs()
-	recorder.ignoredLogin = alice.getFirstLogin().Address.String()
+	recorder.formerLogin = alice.getFirstLogin().Address.String()
 	_, err := alice.Move(t.Context(), relays.Domain(2), move.Options{Now: true, NoForward: true})
 	requireNoError(t, err)
 	relays.WaitUntilSettled()
@@ -230,6 +235,9 @@ func TestNewAddressIsNotUsedToAskAboutEarlierDeliveries(t *testing.T) {
 	}
 	if ids := recorder.takeIDs(); len(ids) == 0 || slices.ContainsFunc(ids, func(id api.DeliveryID) bool { return slices.Contains(earlierIDs, id) }) {
 		t.Errorf("the recheck has asked for %v, expected other IDs than %v", ids, earlierIDs)
+	}
+	if slices.ContainsFunc(recorder.formerIDs, func(id api.DeliveryID) bool { return !slices.Contains(earlierIDs, id) }) {
+		t.Errorf("the former address has asked for %v, expected only IDs of %v", recorder.formerIDs, earlierIDs)
 	}
 	syncDevices(carol) // A timer of a relay may not be due without a further jump, so it need not be settled.
 	carol.waitForInbox("1")

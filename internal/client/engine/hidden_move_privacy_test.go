@@ -15,8 +15,10 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/locate"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -58,16 +60,24 @@ func (a *privacyAudit) recordIDs(sender, recipient address.Address, ids []api.De
 
 func (a *privacyAudit) recordRequest(request *http.Request) error {
 	login, _, _ := request.BasicAuth()
-	if request.URL.Path != api.PathDeliveries {
+	if request.URL.Path != api.PathDeliveries && request.URL.Path != api.PathRecordExchange {
 		return nil
 	}
-	var decoded api.DeliveryRequest
+	var decoded struct {
+		api.DeliveryRequest
+		api.RecordExchange
+	}
 	body, err := request.GetBody()
 	if err == nil {
 		err = json.NewDecoder(body).Decode(&decoded)
 	}
 	for domain := range decoded.Domains {
 		a.record(disclosure{sender: address.Address(login), kind: "domain", value: domain})
+	}
+	for _, operation := range decoded.Operations {
+		if operation.IsLookup {
+			a.record(disclosure{sender: address.Address(login), kind: "lookup", value: operation.Relay})
+		}
 	}
 	for _, query := range decoded.Queries {
 		a.recordIDs(address.Address(login), query.Address, query.IDs)
@@ -283,6 +293,41 @@ func testQueriedDomainsAfterAHiddenMove(t *testing.T, hasContactMoved bool) {
 	if slices.Contains(domains, former.Domain()) || !slices.Contains(domains, a.relays.Domain(1)) {
 		t.Errorf("the new relay was asked about %v, expected the contact's domain and not %s", domains, former.Domain())
 	}
+}
+
+// lookUpAfterAHiddenMove returns the indexes of the relays at which the mover, who has left relay 0 for relay 1, looks up
+// a contact on relay 1. The contact's record relays are 0, 2 and 3.
+func lookUpAfterAHiddenMove(t *testing.T, stoppedIndexes ...int) (indexes []int) {
+	t.Parallel()
+	a := &privacyAudit{t: t, relays: relaytest.Start(t, 4, relaytest.Options{})}
+	mover := a.addUser(0)
+	syncInTurn(a.addUser(1, mover))
+	a.hideMove(mover, 1, move.Options{NoForward: true})
+	for _, index := range stoppedIndexes {
+		a.relays.Stop(index)
+	}
+	requireNoError(t, mover.Store.Update(t.Context(), locate.RequestAllLookups))
+	requireNoError(t, mover.Lookups.Reconcile(t.Context()))
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index := range 4 {
+		if slices.Contains(a.disclosures, disclosure{sender: mover.getFirstLogin().Address, kind: "lookup", value: a.relays.Domain(index)}) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// The hidden relay has seen the key in the mover's earlier lookups, and would see which relay reads it now.
+func TestLookupOmitsAHiddenRelayWhileAnotherAnswers(t *testing.T) {
+	if indexes := lookUpAfterAHiddenMove(t, 2); !slices.Equal(indexes, []int{2, 3}) {
+		t.Errorf("the lookup has gone to the relays %v, expected 2 and 3", indexes)
+	}
+}
+
+func TestKnownIssueLookupNeedsTheHiddenRelay(t *testing.T) {
+	indexes := lookUpAfterAHiddenMove(t, 2, 3)
+	knownissue.ExpectFailure(t, !slices.Contains(indexes, 0), "the lookup has gone to the relays %v, expected only 2 and 3", indexes)
 }
 
 func TestBlockedContactCannotRecognizeTheNewAddress(t *testing.T) {

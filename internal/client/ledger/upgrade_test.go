@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/knownissue"
 )
 
 func TestChatWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
@@ -34,4 +35,15 @@ func TestChatWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
 			t.Errorf("%s: the decision is %+v, expected a resend: %t", name, s.Decision, test.isResent)
 		}
 	}
+}
+
+// The relay had stored the chat at sequence 9 of epoch 1, and starts on a copy from sequence 5. Without a position, that equals a restart.
+func TestKnownIssueRollbackWithinARunLosesChatWithoutAnID(t *testing.T) {
+	s := newScenario(t)
+	s.Delivery, s.input.Domains = Delivery{State: StateDelivered, Receipt: Receipt{Address: old, SentAt: now.Unix()}, CheckedAt: now}, Domains{}
+	for _, lineage := range []api.Lineage{{{Epoch: 1}}, {{Epoch: 3}, {Epoch: 1, Sequence: 5}}} {
+		s.input.Domains[old.Domain()] = Domain{State: api.DomainUp, Lineage: s.input.Domains[old.Domain()].FollowLineage(lineage)}
+		s.decideAgain()
+	}
+	knownissue.ExpectFailure(t, s.NeedsQuery || len(s.SendTo) > 0, "the decision is %+v, expected a query or a resend", s.Decision)
 }

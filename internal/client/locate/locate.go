@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
@@ -138,6 +139,34 @@ type query struct {
 	locator locator.Locator
 	// isWatched is true while every record relay that was asked has answered, and is watched.
 	isWatched bool
+	// hiddenRelays are asked only if no other record relay answers. They may know the key from
+	// the user's earlier lookups, and would see which relay the user has moved to.
+	hiddenRelays []string
+}
+
+// selectNextRelay reports whether a further record relay is to be asked.
+func (q *query) selectNextRelay() bool {
+	if q.locator.Relays = q.locator.Relays[1:]; len(q.locator.Relays) == 0 {
+		q.locator.Relays, q.hiddenRelays = q.hiddenRelays, nil
+	}
+	return len(q.locator.Relays) > 0
+}
+
+// deferHiddenRelays moves the relays that must not learn the user's addresses to hiddenRelays, unless a query has no other.
+func deferHiddenRelays(state *account.State, queries []query) {
+	isHidden := make(map[string]bool)
+	for _, removed := range state.ListRemovedAddresses() {
+		isHidden[removed.Domain()] = isHidden[removed.Domain()] || state.IsUnforwarded(removed)
+	}
+	for index := range queries {
+		relays := map[bool][]string{}
+		for _, relay := range queries[index].locator.Relays {
+			relays[isHidden[relay]] = append(relays[isHidden[relay]], relay)
+		}
+		if len(relays[false]) > 0 {
+			queries[index].locator.Relays, queries[index].hiddenRelays = relays[false], relays[true]
+		}
+	}
 }
 
 type lookupOptions struct {
@@ -164,7 +193,7 @@ func listQueries(tx *store.Tx, fingerprints []profile.Fingerprint) (queries []qu
 			rand.Shuffle(len(found.Relays), func(i, j int) { found.Relays[i], found.Relays[j] = found.Relays[j], found.Relays[i] })
 			// A record relay that also has the contact's address is probably the one that is down.
 			slices.SortStableFunc(found.Relays, func(a, b string) int { return countAddresses(contact, a) - countAddresses(contact, b) })
-			queries = append(queries, query{fingerprint, contact.Version, found, true})
+			queries = append(queries, query{contact: fingerprint, version: contact.Version, locator: found, isWatched: true})
 		}
 	}
 	return queries, nil
@@ -190,6 +219,7 @@ func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fin
 	if err != nil {
 		return nil, err
 	}
+	deferHiddenRelays(a.State, queries)
 	proxy := s.Records.NewRecordProxy()
 	for len(queries) > 0 {
 		// Sorting puts a relay that does not answer into few batches.
@@ -212,7 +242,7 @@ func (s *Service) lookUpContacts(ctx context.Context, fingerprints []profile.Fin
 				return nil, err
 			}
 			for _, query := range unresolved {
-				if query.locator.Relays = query.locator.Relays[1:]; len(query.locator.Relays) > 0 {
+				if query.selectNextRelay() {
 					remaining = append(remaining, query)
 				} else {
 					exhausted = append(exhausted, query)
@@ -235,6 +265,9 @@ func (s *Service) applyResults(ctx context.Context, batch []query, results []api
 			}
 		} else if sealed != nil && !isThorough && locator.GetVersion(*sealed) == query.version {
 			continue
+		}
+		if results[index].Error == nil {
+			query.hiddenRelays = nil
 		}
 		query.isWatched = query.isWatched && results[index].IsWatched && results[index].Error == nil
 		unresolved = append(unresolved, query)
