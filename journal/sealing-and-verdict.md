@@ -12,8 +12,8 @@ confirmed mail that nobody fetched. A marker file made it defer chat, which left
 | The original does not start | Chosen. One check, before the store opens. |
 
 The seal stays a file, and not a row, because minimizing must not convert the store of an earlier release, and because an operator can undo a trial. Backups now include it.
-Since the original never sends again, the command refuses while mail is queued. Queued forwards of chat are exempt if the account has linked devices: they fetch those messages from the minimal relay, and a dead target would otherwise block the command.
-At first all were exempt, but a Delta Chat user has removed the old address by then.
+Since the original never sends again, the command refuses while mail is queued. Queued forwards of chat are exempt: the minimal relay has their messages, and a dead target would otherwise block the command.
+That does not hold for a subscriber or a user of a move link, who has removed the old address by then.
 
 **Limit.** A backup from before the command has no seal.
 

@@ -336,6 +336,21 @@ func TestMinimalRelayCountsAMoveAndStaysClosed(t *testing.T) {
 	}
 }
 
+// The user has removed the old address, so the copy on a minimal relay would never be fetched.
+func TestMinimizeDropsNoQueuedForwardOfALinkUser(t *testing.T) {
+	n := startMoveNetwork(t)
+	current := n.signUp(n.getSignUpLink())
+	n.selectMailbox(current)
+	n.waitForTarget(current)
+	n.Stop(1)
+	requireNoError(t, n.SubmitMail(n.sender, relaytest.NewMail(t, n.sender.Address), n.old.Address))
+	n.WaitUntil("the forward is queued", func() bool { return n.GetStatus(0).QueuedDeliveries > 0 })
+	n.Stop(0)
+	if _, err := server.MinimizeInPlace(t.Context(), n.Config(0).Directory, server.MinimizeOptions{}); !errors.Is(err, server.ErrQueueNotEmpty) {
+		t.Errorf("MinimizeInPlace returned %v, expected %v", err, server.ErrQueueNotEmpty)
+	}
+}
+
 func TestPageGivesTheTokenOnlyToRelaysThatCanRedeemIt(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 3, relaytest.Options{Configure: func(config *server.Config) {

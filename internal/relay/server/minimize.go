@@ -159,8 +159,8 @@ type minimization struct {
 	// cleartext is the notice that all mailboxes share.
 	cleartext store.Body
 	summary   MinimizeSummary
-	// forwardCount counts the queued deliveries that are copies of mail in a mailbox with linked
-	// devices. Another app has removed the old address, and never fetches its mailbox.
+	// forwardCount counts the queued deliveries that are copies of mail in a mailbox. It omits those of
+	// subscribers and users of a move link, whose app has removed the old address and never fetches its mailbox.
 	forwardCount int
 
 	// steps form the next transaction of target, and have stepBytes of mail.
@@ -240,10 +240,10 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 	if err != nil {
 		return err
 	}
-	linkedDevices, err := m.source.mailboxes.ListDevices(reader, holder.Address)
+	isSubscriber, err := shutdown.IsSubscriber(reader, holder.Address)
 	if err != nil {
 		return err
-	} else if len(linkedDevices) > 0 {
+	} else if !isSubscriber && redemption == (movelink.Redemption{}) {
 		m.forwardCount += move.PendingCount
 	}
 	idleTime := max(m.source.expiryClock.Now().Sub(holder.LastLogin), 0)

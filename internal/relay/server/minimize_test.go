@@ -37,18 +37,28 @@ func TestMinimizeDiscardsTheOutgoingQueueOnlyOnRequest(t *testing.T) {
 	}
 }
 
-// Delta Chat has removed the old address, so the copy on the minimal relay would never be fetched.
-func TestMinimizeKeepsAQueuedForwardOnlyForALinkedDevice(t *testing.T) {
-	n := startClosingNetwork(t, 40*day)
-	n.Stop(1)
-	_, err := n.Server(0).SetForward(t.Context(), server.Forward{Address: n.owner.Address.String(), ForwardTo: []string{n.sender.Address.String()}})
-	requireNoError(t, err)
-	message := n.submitChat(n.owner)
-	n.WaitUntil("the forward is queued", func() bool { return n.GetStatus(0).QueuedDeliveries == 1 })
-	n.requireMinimizeRefusal("1 deliveries and 0 relay changes")
-	requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", api.DeviceCursor{}))
-	if summary := n.switchToMinimalRelay(); summary.QueuedDeliveries != 1 || !n.containsMail(message) {
-		t.Errorf("the summary is %+v, expected 1 queued forward whose message is kept", summary)
+// A subscriber has removed the old address, so the copy on the minimal relay would never be fetched.
+func TestMinimizeDropsNoQueuedForwardOfASubscriber(t *testing.T) {
+	for name, isSubscriber := range map[string]bool{"subscriber": true, "other account": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relays := relaytest.Start(t, 2, relaytest.Options{})
+			n := closingNetwork{relays, t, relays.CreateAccount(0), relays.CreateAccount(0)}
+			if isSubscriber {
+				subscribeAccount(t, relays, n.owner)
+			}
+			n.announceShutdown(40 * day)
+			n.Stop(1)
+			_, err := n.Server(0).SetForward(t.Context(), server.Forward{Address: n.owner.Address.String(), ForwardTo: []string{"target@relay2.test"}})
+			requireNoError(t, err)
+			message := n.submitChat(n.sender)
+			n.WaitUntil("the forward is queued", func() bool { return n.GetStatus(0).QueuedDeliveries > 0 })
+			if isSubscriber {
+				n.requireMinimizeRefusal("wait for other relays")
+			} else if summary := n.switchToMinimalRelay(); summary.QueuedDeliveries != 1 || !n.containsMail(message) {
+				t.Errorf("the summary is %+v, expected 1 queued forward whose message is kept", summary)
+			}
+		})
 	}
 }
 
