@@ -25,6 +25,10 @@ Two of those 363 runs had no record relays, and there the devices never found ea
 the dead relay, selected a partner. Two rules removed that. A device without a working record relay reads the account record
 on all of its candidates. And once a device without the notice can move too, all devices put the partners before the suggestions.
 
+One of 5,000 users in `scenarios/automatic-move` sent two sets, because the losing device's change appeared in the record minutes later. The likely cause, which a test
+reproduces, is a write that the first record relay applied without answering. A device now writes only to a relay that has just answered a read, and reads again after an
+unanswered write. That costs a second request. A relay that stalls between the two can still cause a second change.
+
 After a move from a dead relay to a stock relay, no record has the change. A sibling that returned 40 minutes later made its own, and the contact got a
 second update, in 2 of 2 runs. The sibling derives the same login, so it now reads the first batch of that mailbox, where the first device's state is.
 

@@ -220,10 +220,67 @@ func (s staleRecordTransport) RoundTrip(request *http.Request) (*http.Response, 
 	if err := json.NewDecoder(request.Body).Decode(&exchange); err != nil {
 		return nil, err
 	}
+	return encodeRecordResults(api.RecordResults{Results: make([]api.RecordResult, len(exchange.Operations))})
+}
+
+func encodeRecordResults(results api.RecordResults) (*http.Response, error) {
 	recorder := httptest.NewRecorder()
 	recorder.Header().Set("Content-Type", "application/json")
-	err := json.NewEncoder(recorder).Encode(api.RecordResults{Results: make([]api.RecordResult, len(exchange.Operations))})
+	err := json.NewEncoder(recorder).Encode(results)
 	return recorder.Result(), err
+}
+
+// lostReplyTransport lets each record operation on host take effect, and reports it as unavailable.
+type lostReplyTransport struct {
+	http.RoundTripper
+	host string
+}
+
+func (l lostReplyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := l.RoundTripper.RoundTrip(request)
+	if err != nil || !strings.HasSuffix(request.URL.Path, api.PathRecordExchange) {
+		return response, err
+	}
+	defer response.Body.Close()
+	var exchange api.RecordExchange
+	var results api.RecordResults
+	body, err := request.GetBody()
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(json.NewDecoder(body).Decode(&exchange), json.NewDecoder(response.Body).Decode(&results)); err != nil {
+		return nil, err
+	}
+	for index := range results.Results {
+		if exchange.Operations[index].Relay == l.host {
+			results.Results[index] = api.RecordResult{Error: api.Errorf(api.CodeUnavailable, "the reply of %s was lost", l.host)}
+		}
+	}
+	return encodeRecordResults(results)
+}
+
+func TestLosingDeviceLeavesNoChangeOnARecordRelayThatDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 4, relaytest.Options{Configure: suggestRecordRelays("relay4.test")})
+	laptop := createTestDevice(t, relays, 0)
+	phone := laptop.linkSibling()
+	syncDevices(laptop, phone)
+	directAPI := phone.API
+	phone.API = api.NewClient(lostReplyTransport{phone.Tunnels, "relay4.test"})
+	replaced := phone.getFirstLogin().Address
+	phone.Options.OnEvent = func(event profile.Event) {
+		if _, isProposal := event.(move.ChangeProposed); isProposal {
+			relays.Stop(3)
+			replaceSimultaneously(t, []*testDevice{laptop}, []string{"relay2.test"})
+			relays.Restart(3)
+		}
+	}
+	if _, err := phone.Moves.SaveReplacement(t.Context(), replaced, "relay3.test"); !errors.Is(err, move.ErrAlreadyReplaced) {
+		t.Fatalf("SaveReplacement returned %v, expected ErrAlreadyReplaced", err)
+	}
+	phone.API = directAPI
+	requireNoError(t, phone.Records.ReadRecordRelays(t.Context()))
+	phone.requireDomains("relay2.test")
 }
 
 func TestRelayThatWithholdsAHiddenMoveCannotMoveASibling(t *testing.T) {

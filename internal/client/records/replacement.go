@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/record"
 )
 
 // AddressReplaced is the event for an automatic move, whichever device has made it.
@@ -48,14 +49,14 @@ func (s *StoredAccount) hadChange(id api.ID) bool {
 // which are the same whichever target a device has selected. The new relay comes last.
 // The failure of all is no error: the change then merges like any concurrent one.
 func (c *Service) ClaimReplacement(ctx context.Context, previous *account.State, changed *announce.Account, replaced profile.Address) (isTaken bool, err error) {
-	proxy, hosts := c.NewRecordProxy(), slices.Clone(previous.ListRecordRelays())
+	hosts := slices.Clone(previous.ListRecordRelays())
 	for _, own := range slices.Concat(previous.ListAddresses(), changed.State.ListAddresses()) {
 		if !slices.Contains(hosts, own.Domain()) {
 			hosts = append(hosts, own.Domain())
 		}
 	}
 	for _, host := range hosts {
-		result, isTaken := proxy.claimCopy(ctx, host, changed, replaced)
+		result, isTaken := c.claimCopy(ctx, host, changed, replaced)
 		if isTaken {
 			return true, c.applySiblingWrite(ctx, result)
 		} else if result.Err == nil {
@@ -66,31 +67,45 @@ func (c *Service) ClaimReplacement(ctx context.Context, previous *account.State,
 }
 
 // claimCopy runs the compare-and-swap loop on host. The result has the copy if it is taken, and otherwise only a failure.
-func (p *RecordProxy) claimCopy(ctx context.Context, host string, changed *announce.Account, replaced profile.Address) (_ announce.CopyResult, isTaken bool) {
-	keys, written, expected := p.client.deriveAccountRecord(), changed.State.Clone(), changed.Progress.Copies[host].Sequence
+//
+// Each write follows a read. An unanswered write can still take effect after the device has lost on the next host.
+func (c *Service) claimCopy(ctx context.Context, host string, changed *announce.Account, replaced profile.Address) (_ announce.CopyResult, isTaken bool) {
+	keys, written := c.deriveAccountRecord(), changed.State.Clone()
+	sendOperation := func(operation api.RecordOperation) (*record.Record, error) {
+		operation.Relay, operation.Key = host, keys.signer.Key()
+		// A new proxy also asks an own relay that has timed out.
+		results, err := c.NewRecordProxy().Exchange(ctx, changed, []api.RecordOperation{operation})
+		if err != nil {
+			return nil, err
+		} else if results[0].Error != nil {
+			return nil, results[0].Error
+		}
+		return results[0].Record, nil
+	}
 	for range maxSwapAttempts {
-		sealed, err := keys.seal(written, max(uint64(max(p.client.Clock.Now().UnixMilli(), 1)), expected+1))
+		current, err := sendOperation(api.RecordOperation{})
 		if err != nil {
 			return announce.CopyResult{Err: err}, false
 		}
-		results, err := p.Exchange(ctx, changed, []api.RecordOperation{{Relay: host, Key: keys.signer.Key(), IfSequence: &expected, Write: &sealed}})
-		switch {
-		case err != nil:
-			return announce.CopyResult{Err: err}, false
-		case results[0].Error == nil:
-			return announce.CopyResult{}, false
-		case results[0].Error.Code != api.CodeConflict:
-			return announce.CopyResult{Err: results[0].Error}, false
-		}
-		stored := keys.open(host, results[0].Record)
+		stored := keys.open(host, current)
 		if stored.Err != nil {
 			return stored, false
 		}
-		if slices.Contains(stored.State.ListRemovedAddresses(), replaced) && !changed.State.Includes(&account.State{Changes: stored.State.Changes}) {
+		if slices.Contains(stored.State.ListRemovedAddresses(), replaced) {
+			if changed.State.Includes(&account.State{Changes: stored.State.Changes}) {
+				return announce.CopyResult{}, false // An earlier write has taken effect.
+			}
 			return stored, true
 		}
 		written.Merge(stored.State)
-		expected = stored.Sequence
+		sealed, err := keys.seal(written, max(uint64(max(c.Clock.Now().UnixMilli(), 1)), stored.Sequence+1))
+		if err != nil {
+			return announce.CopyResult{Err: err}, false
+		}
+		_, err = sendOperation(api.RecordOperation{IfSequence: &stored.Sequence, Write: &sealed})
+		if err == nil || api.HasCode(err, api.CodeForbidden) || api.HasCode(err, api.CodeRateLimited) {
+			return announce.CopyResult{Err: err}, false
+		}
 	}
 	return announce.CopyResult{Err: errRecordContended}, false
 }
