@@ -21,6 +21,10 @@ from before its first sync. A later loss that drops an epoch needs no clock: the
 A relay that had any loss under an earlier release takes the upgrade for its origin, so the recent mail to its users is repeated once.
 Converting the stored gaps would spare that, but they are on another clock and `dcdf494` has none.
 
+An update that was over 30 days old at the upgrade was at first closed without a look at the lineage, to spare 30 days of tracking. On real processes, a mover who
+returned 40 days after a restore of the contact's relay then resent chat but not the update. Silent contacts fetch late, so age is no evidence, and such an update is now a handover like any other.
+Closing it only for contacts who had moved since still lost it for one who had left a dead relay. Each such contact now gets one repeat.
+
 ## What remains
 
 A rollback to a copy from the same run, which no witness detects, loses such chat unnoticed.

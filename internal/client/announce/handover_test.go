@@ -1,9 +1,11 @@
 package announce
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
 )
@@ -49,5 +51,38 @@ func TestUpdateThatWasLostBeforeTheUpgradeIsSentAgain(t *testing.T) {
 		if assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent)); len(assessment.ListPendingTags()) != expectedCount {
 			t.Errorf("origin %v after the change: %d pending tags, expected %d", originOffset, len(assessment.ListPendingTags()), expectedCount)
 		}
+	}
+}
+
+func TestUpdateIsSentAgainAfterALossHoweverLateTheUpgrade(t *testing.T) {
+	for originOffset, expectedCount := range map[time.Duration]int{-time.Minute: 0, time.Hour: 1} {
+		m := newTrackedMove(t, 2)
+		m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
+		m.input.Now, m.input.Domains = firstMoveAt.Add(2*giveUpAfter), ledger.Domains{}
+		if assessment, _, _ := m.runPass(t, nil); !slices.Contains(assessment.Domains, "relay0.test") {
+			t.Fatalf("the first pass reads the lineages of %v, expected that of relay0.test", assessment.Domains)
+		}
+		m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 2}}.WithOrigin(uint64(firstMoveAt.Add(originOffset).Unix()))}
+		_, questions, _ := m.runPass(t, nil)
+		if assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent)); len(assessment.ListPendingTags()) != expectedCount {
+			t.Errorf("origin %v after the change: %d pending tags, expected %d", originOffset, len(assessment.ListPendingTags()), expectedCount)
+		}
+	}
+}
+
+func TestUpdateFollowsAContactOffADeadRelayHoweverLateTheUpgrade(t *testing.T) {
+	m := newTrackedMove(t, 1)
+	m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
+	m.contacts[0].Addresses, m.contacts[0].FormerAddresses = []address.Address{"user@other.test"}, m.contacts[0].Addresses
+	m.input.Now = firstMoveAt.Add(2 * giveUpAfter)
+	m.input.Domains = ledger.Domains{"relay0.test": {State: api.DomainDown}, "other.test": {State: api.DomainUp, Lineage: api.Lineage{{Epoch: 1}}}}
+	var assessment *Assessment
+	for range 3 { // The outage and the absence each have to last.
+		_, questions, _ := m.runPass(t, nil)
+		assessment, _, _ = m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
+		m.input.Now = m.input.Now.Add(time.Hour)
+	}
+	if pending := assessment.ListPendingTags(); len(pending) != 1 {
+		t.Errorf("%d pending tags, expected that of the new address", len(pending))
 	}
 }

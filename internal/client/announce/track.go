@@ -135,17 +135,13 @@ func (t *tracker) isClosed(contact *taggedContact) bool {
 
 // decide returns false for a contact who is not known to have got the version.
 func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger.Decision, bool) {
-	closed := ledger.Decision{Delivery: ledger.Delivery{State: ledger.StateClosed}}
 	if t.isClosed(contact) {
-		return closed, true
+		return ledger.Decision{Delivery: ledger.Delivery{State: ledger.StateClosed}}, true
 	}
 	delivery, found := t.Deliveries.find(contact)
 	isConfirmed := t.applyConfirmations(contact, &delivery, found)
-	switch {
-	case !found && !isConfirmed && answers == nil:
+	if !found && !isConfirmed && answers == nil {
 		return ledger.Decision{}, false
-	case !found && t.LacksIDs && delivery.Receipt.IsHandover() && t.account.HaveUploadsExpired(t.input.Now):
-		return closed, true
 	}
 	for _, target := range contact.all {
 		if bounce, found := t.findBounce(target); found && delivery.Receipt.IsHandover() && delivery.Receipt.Address == target.Address {
