@@ -22,13 +22,17 @@ const copyVersion = 1
 
 func formatCopyName(owner address.Address) string { return "account " + owner.Local() }
 
+// EncodeCopy returns what InsertCopy needs to create the account again. It includes the password's hash.
+func (a Account) EncodeCopy() []byte {
+	return store.NewEncoder(copyVersion).PutUint(uint64(a.verifier.scheme)).PutBytes(a.verifier.salt).PutBytes(a.verifier.digest).PutBytes(a.drainOrderKey).Bytes()
+}
+
 // KeepCopies puts each new account with a chosen name in copies. While mayHaveLostAccounts is true,
 // a login looks a missing account up there. Call it before the first transaction.
 func (s *Service) KeepCopies(copies Copies, mayHaveLostAccounts func() bool) {
 	s.OnCreate(func(tx *store.Tx, created *Account) error {
 		if !s.IsIssuedAddress(created.Address) {
-			name, value := formatCopyName(created.Address), store.NewEncoder(copyVersion).PutUint(uint64(created.verifier.scheme)).
-				PutBytes(created.verifier.salt).PutBytes(created.verifier.digest).PutBytes(created.drainOrderKey).Bytes()
+			name, value := formatCopyName(created.Address), created.EncodeCopy()
 			tx.OnCommit(func() { copies.Put(name, value) })
 		}
 		return nil
@@ -47,22 +51,25 @@ func (s *Service) restoreAccount(ctx context.Context, owner address.Address) (is
 	if s.findCopy == nil {
 		return false, nil
 	}
-	row, now := store.NewDecoder(s.findCopy(ctx, owner), copyVersion), s.clock.Now()
+	value := s.findCopy(ctx, owner)
+	if value == nil {
+		return false, nil
+	}
+	return true, s.store.Update(ctx, func(tx *store.Tx) error { return s.InsertCopy(tx, owner, value) })
+}
+
+// InsertCopy creates the account of owner from a result of EncodeCopy, unless it exists.
+func (s *Service) InsertCopy(tx *store.Tx, owner address.Address, value []byte) error {
+	row, now := store.NewDecoder(value, copyVersion), s.clock.Now()
 	restored := Account{
 		Address: owner, LastLogin: now, ActiveSince: now,
 		verifier: verifier{scheme: scheme(row.ReadUint()), salt: row.ReadBytes(), digest: row.ReadBytes()}, drainOrderKey: row.ReadBytes(),
 	}
-	if row.Finish() != nil {
-		return false, nil
+	if err := errors.Join(row.Finish(), s.checkUnknownAddress(tx)); err != nil {
+		return err
 	}
-	err := s.store.Update(ctx, func(tx *store.Tx) error {
-		if err := s.checkUnknownAddress(tx); err != nil {
-			return err
-		}
-		return s.insertAccount(tx, restored)
-	})
-	if errors.Is(err, ErrExists) {
-		err = nil
+	if err := s.insertAccount(tx, restored); !errors.Is(err, ErrExists) {
+		return err
 	}
-	return true, err
+	return nil
 }

@@ -50,19 +50,33 @@ func (s *Service) applyAssertion(tx *store.Tx, current *state, next assertion) (
 	} else if err != nil || !next.overrules(current) {
 		return false, err
 	}
-	if next.Version > current.version || current.isOverride {
-		defer s.putCopy(tx, current, next.phase)
+	isRepeat := next.isRepeatOf(current)
+	if err := s.enterPhase(tx, current, next); err != nil || isRepeat {
+		return true, err
 	}
+	return true, s.putCopy(tx, current, next.phase)
+}
+
+// isRepeatOf reports whether current, of an address that is not retired, is in the state next.
+func (next assertion) isRepeatOf(current *state) bool {
+	if next.Version != current.version || current.isOverride || next.phase == phaseRetired || current.isActive() != (next.phase == phaseDraining) {
+		return false
+	}
+	return !current.isActive() || next.StripsIDs == current.stripsIDs && slices.Equal(next.ForwardTo, current.listTargets())
+}
+
+// enterPhase brings an address that is not retired into the state next.
+func (s *Service) enterPhase(tx *store.Tx, current *state, next assertion) error {
 	current.version = next.Version
 	switch next.phase {
 	case phaseDraining:
 		current.isOverride, current.stripsIDs = false, next.StripsIDs
-		return true, s.setForwarding(tx, current, next.ForwardTo)
+		return s.setForwarding(tx, current, next.ForwardTo)
 	case phaseRetired:
 		current.forwardedUID = 0
-		return true, errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner))
+		return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner))
 	default:
-		return true, s.stopForwarding(tx, current)
+		return s.stopForwarding(tx, current)
 	}
 }
 
@@ -82,8 +96,7 @@ func (s *Service) assertOnRetired(tx *store.Tx, current *state, next assertion, 
 		return refusal
 	}
 	current.version, current.forwardedUID = next.Version, 0
-	s.putCopy(tx, current, phaseActive)
-	return s.options.Accounts.Reactivate(tx, current.owner)
+	return errors.Join(s.options.Accounts.Reactivate(tx, current.owner), s.putCopy(tx, current, phaseActive))
 }
 
 // Start starts the drain of owner, or replaces its targets. A new target gets

@@ -83,8 +83,10 @@ type Service struct {
 	census        Census
 	censusExpires time.Time
 	wakeLossScan  chan struct{}
-	// copies is nil without KeepCopies.
-	copies account.Copies
+	// These are nil without KeepCopies.
+	copies       account.Copies
+	wallClock    *clock.Clock
+	lostAccounts chan address.Address
 
 	// The remaining fields belong to the transaction that is running.
 	routes       *keytable.Cache[route] // by local part
@@ -252,8 +254,7 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 			current.forwardedUID = 0
 		}
 		tx.OnCommit(func() { crashpoint.Reach("relay.drain.after-retirement") })
-		defer s.putCopy(tx, current, phaseRetired)
-		return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner))
+		return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner), s.putCopy(tx, current, phaseRetired))
 	})
 }
 

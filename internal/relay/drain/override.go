@@ -54,15 +54,14 @@ func (s *Service) prepareOverride(tx *store.Tx, owner address.Address, forwardTo
 
 func (s *Service) applyOverride(tx *store.Tx, current *state, forwardTo []address.Address) error {
 	if len(forwardTo) == 0 {
-		if current.isActive() {
-			defer s.putCopy(tx, current, phaseActive)
+		if !current.isActive() {
+			return nil
 		}
-		return s.stopForwarding(tx, current)
+		return errors.Join(s.stopForwarding(tx, current), s.putCopy(tx, current, phaseActive))
 	}
-	defer s.putCopy(tx, current, phaseDraining)
 	current.isOverride = true
 	s.scheduleBacklog(tx, current)
-	return s.setForwarding(tx, current, forwardTo)
+	return errors.Join(s.setForwarding(tx, current, forwardTo), s.putCopy(tx, current, phaseDraining))
 }
 
 // FollowRelayList applies a newer relay list that the owner's key has signed. A list
@@ -88,7 +87,7 @@ func (s *Service) FollowRelayList(tx *store.Tx, owner address.Address, addresses
 
 // Cancel ends the drain of owner in tx, whatever the state of the account.
 func (s *Service) Cancel(tx *store.Tx, owner address.Address) error {
-	return s.modifyState(tx, owner, func(current *state) error { return s.stopForwarding(tx, current) })
+	return s.modifyState(tx, owner, func(current *state) error { return s.applyOverride(tx, current, nil) })
 }
 
 // NeedsSignedUpdates implements mailbox.Forwarder. An address with an override

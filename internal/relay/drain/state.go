@@ -57,6 +57,9 @@ type state struct {
 	isOverride bool
 	// stripsIDs is api.DrainRequest.StripsIDs.
 	stripsIDs bool
+	// revision orders the changes within one version. It is the wall clock's time of the last, in
+	// microseconds, which a restore does not set back.
+	revision uint64
 
 	// isStored is false for an address that has never had a drain.
 	isStored bool
@@ -120,6 +123,13 @@ func (s *state) isActive() bool { return !s.endsAt.IsZero() }
 // the addresses of the other users, which have no row there.
 func (s *state) hasMoved(holder account.Account) bool {
 	return s.isActive() || s.isStored && holder.State == account.Retired
+}
+
+func (s *state) listTargets() (addresses []address.Address) {
+	for _, entry := range s.targets {
+		addresses = append(addresses, entry.address)
+	}
+	return addresses
 }
 
 func (s *state) hasBacklog() bool {
@@ -263,7 +273,7 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 		}
 	}
 	if version == rowVersion {
-		result.stripsIDs = row.ReadBool()
+		result.stripsIDs, result.revision = row.ReadBool(), row.ReadUint()
 		for index := range result.targets {
 			for range row.ReadCount() {
 				result.targets[index].sentQuarantinedUIDs = append(result.targets[index].sentQuarantinedUIDs, uint32(row.ReadUint()))
@@ -299,7 +309,7 @@ func writeState(tx *store.Tx, current *state) error {
 	for _, entry := range current.targets {
 		entry.encodeFields(row)
 	}
-	row.PutBool(current.stripsIDs)
+	row.PutBool(current.stripsIDs).PutUint(current.revision)
 	for _, entry := range current.targets {
 		row.PutUint(uint64(len(entry.sentQuarantinedUIDs)))
 		for _, uid := range entry.sentQuarantinedUIDs {

@@ -25,6 +25,18 @@ func newDeliveredResult() envelope.Result {
 	return envelope.Result{Status: envelope.Delivered, Code: 250, Reason: "2.0.0 delivered"}
 }
 
+// OnPossiblyLostAccount has report called, while IsRecovering is true, with each new account and with each
+// unknown address whose mail is deferred. report must not block. Call it before the first transaction.
+func (s *Service) OnPossiblyLostAccount(report func(address.Address)) {
+	s.reportLostAccount = report
+	s.accounts.OnCreate(func(tx *store.Tx, created *account.Account) error {
+		if owner := created.Address; s.IsRecovering() {
+			tx.OnCommit(func() { report(owner) })
+		}
+		return nil
+	})
+}
+
 // checkAccount defers mail for an unknown address that the relay may have lost, and
 // that the next login creates again. That holds for chat after a restore, and always
 // for an address that the relay has issued, and for a slice, whose recipient has signed the address.
@@ -41,6 +53,9 @@ func (s *Service) checkAccount(reader store.Reader, recipient address.Address, i
 	}
 	current, err := s.getEpoch(reader)
 	if !found && (isSlice || s.isRecovering(current) || s.accounts.IsIssuedAddress(recipient)) && s.accounts.CheckNewAddress(recipient) == nil {
+		if s.reportLostAccount != nil && s.isRecovering(current) {
+			s.reportLostAccount(recipient)
+		}
 		return holder, envelope.NewResult(450, "4.1.1 no such mailbox until its next login"), err
 	}
 	return holder, envelope.NewResult(550, "5.1.1 no such mailbox"), err

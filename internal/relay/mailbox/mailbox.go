@@ -153,6 +153,7 @@ type Service struct {
 	serviceAddress                                   address.Address
 	forwarder                                        Forwarder
 	chatHooks                                        []ChatHook
+	reportLostAccount                                func(address.Address)
 
 	epoch    atomic.Pointer[epoch] // nil before Load
 	journal  journalCache

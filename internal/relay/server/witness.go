@@ -105,10 +105,11 @@ func (s *Server) newCopiesTask(set *services) func(context.Context) {
 	}
 	copies := witness.NewCopies(s.buildWitnessOptions(), set.records.ExchangeBatch)
 	set.accounts.KeepCopies(copies, set.mailboxes.IsRecovering)
-	set.drains.KeepCopies(copies)
+	set.drains.KeepCopies(copies, s.options.Clock)
 	set.copies = copies
 	return func(ctx context.Context) {
 		set.goroutines.Go(func() { copies.Run(ctx) })
+		set.goroutines.Go(func() { set.drains.RecoverLostAccounts(ctx) })
 		if err := copies.Recover(ctx, set.drains.ApplyCopies); err != nil && ctx.Err() == nil {
 			s.options.Logger.Error("cannot recover the drains that are newer than the store; the next start tries again", "error", err)
 		}

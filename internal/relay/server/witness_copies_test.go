@@ -1,6 +1,9 @@
 package server_test
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -102,5 +105,78 @@ func checkRecoveryOfAddresses(t *testing.T, relays *relaytest.Network, saveDisk 
 		if err != nil || len(info.ForwardTo) > 0 || relays.GetStatus(0).Drains != 2 {
 			t.Errorf("an address whose drain was stopped is %+v with the error %v, expected no drain", info, err)
 		}
+	}
+}
+
+// getForwardTargets returns nil also for a missing account.
+func getForwardTargets(t *testing.T, relays *relaytest.Network, owner api.Credentials) []address.Address {
+	info, _ := relays.Server(0).ManageAccount(t.Context(), server.AccountRequest{Address: owner.Address.String(), Action: server.AccountShow})
+	return info.ForwardTo
+}
+
+// An operator's commands have no version.
+func TestRestoredRelayRecoversEachChangeOfItsOperator(t *testing.T) {
+	relays := startRelayWithCopies(t)
+	first, second := relays.CreateAccount(1).Address, relays.CreateAccount(1).Address
+	run := func(owner api.Credentials, command string) (err error) {
+		forward := server.Forward{Address: owner.Address.String()}
+		switch command {
+		case "drain":
+			_, err = relays.API().PutDrain(t.Context(), owner, api.DrainRequest{ForwardTo: []address.Address{first}, Version: 1})
+		case "ban", "resume":
+			_, err = relays.Server(0).ManageAccount(t.Context(), server.AccountRequest{Address: forward.Address, Action: server.AccountAction(command)})
+		default:
+			forward.ForwardTo = map[string][]string{"forward": {first.String()}, "redirect": {second.String()}, "stop": nil}[command]
+			_, err = relays.Server(0).SetForward(t.Context(), forward)
+		}
+		return err
+	}
+	cases := []struct {
+		beforeBackup, afterBackup string
+		expected                  []address.Address
+	}{
+		{"forward", "redirect", []address.Address{second}},
+		{"forward stop", "redirect", []address.Address{second}},
+		{"drain", "redirect", []address.Address{second}},
+		{"drain", "stop", nil},
+		{"drain stop", "drain", []address.Address{first}},
+		{"", "forward ban resume", nil},
+		{"forward", "ban resume", nil},
+	}
+	var owners []api.Credentials
+	for index, test := range cases {
+		owners = append(owners, relays.CreateAccount(0))
+		for command := range strings.FieldsSeq(test.beforeBackup) {
+			requireNoError(t, run(owners[index], command))
+		}
+	}
+	restore := backUpRelay(t, relays)
+	for index, test := range cases {
+		for command := range strings.FieldsSeq(test.afterBackup) {
+			requireNoError(t, run(owners[index], command))
+		}
+	}
+	waitForCopies(relays)
+	restore()
+	for index, test := range cases {
+		waitWithRetries(relays, fmt.Sprintf("the targets after %q and %q are %v", test.beforeBackup, test.afterBackup, test.expected), func() bool {
+			return slices.Equal(getForwardTargets(t, relays, owners[index]), test.expected)
+		})
+	}
+}
+
+// The owner has left, so only mail tells the relay of the address.
+func TestRestoredRelayForwardsForAnAccountThatIsNewerThanTheBackup(t *testing.T) {
+	relays := startRelayWithCopies(t)
+	restore := backUpRelay(t, relays)
+	mover, target, sender := relays.CreateAccount(0), relays.CreateAccount(1), relays.CreateAccount(1)
+	_, err := relays.Server(0).SetForward(t.Context(), server.Forward{Address: mover.Address.String(), ForwardTo: []string{target.Address.String()}})
+	requireNoError(t, err)
+	waitForCopies(relays)
+	restore()
+	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), mover.Address))
+	waitWithRetries(relays, "the message is forwarded", func() bool { return len(relays.FetchMail(target)) == 1 })
+	if messages := relays.FetchMail(mover); len(messages) != 1 {
+		t.Errorf("the owner's login finds %d messages, expected 1", len(messages))
 	}
 }
