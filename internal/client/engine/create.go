@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
 )
@@ -45,21 +46,33 @@ func Create(ctx context.Context, directory, relay string, options profile.Option
 	if info.Time.Unix() > 0 && info.Time.Before(now) {
 		now = info.Time
 	}
+	var partners []string
+	if !options.SingleAddress {
+		partners = listPartners(domain, info)
+	}
+	if len(partners) > 0 {
+		now = now.Add(-time.Second) // The list with both addresses has the next version.
+	}
 	if c.Identity, err = cert.Generate(rand.Reader, now); err != nil {
 		return nil, err
 	}
-	signUps := []signUp{{info, isStock, c.Clock.Now()}}
-	if partners := listPartners(domain, info); len(partners) > 0 && !options.SingleAddress {
-		if second, err := c.createSecondAddress(ctx, partners); err != nil {
+	first := signUp{info, isStock, c.Clock.Now()}
+	var initial *records.StoredAccount
+	// The account exists, so the end of ctx must not discard it.
+	err = c.CreateStore(context.WithoutCancel(ctx), directory, func(tx *store.Tx) (err error) {
+		if err = c.saveFirstAddresses(tx, []signUp{first}, now); err == nil {
+			initial, err = records.LoadAccount(tx)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(partners) > 0 {
+		if err := c.addSecondAddress(ctx, partners, first, initial); err != nil {
 			c.Logger.Warn("you have one address for now, and 'vostok address add RELAY' adds a second; no partner relay has created one",
 				"error", strings.ReplaceAll(err.Error(), "\n", "; "))
-		} else {
-			signUps = append(signUps, second)
 		}
-	}
-	// The first account exists, so the end of ctx must not discard it.
-	if err := c.CreateStore(context.WithoutCancel(ctx), directory, func(tx *store.Tx) error { return c.saveFirstAddresses(tx, signUps, now) }); err != nil {
-		return nil, err
 	}
 	return c, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/hedge"
 )
 
@@ -32,6 +35,23 @@ type signUp struct {
 // listPartners returns the valid partners in the answer of the relay at domain.
 func listPartners(domain string, info api.Info) []string {
 	return slices.DeleteFunc(automove.ParseDomains(info.PartnerRelays, api.MaxPartners), func(partner string) bool { return partner == domain })
+}
+
+// addSecondAddress replaces the account initial, which has only the address first, by one with both addresses.
+// That leaves no change to announce, and is safe only while no other process has used the account.
+func (c *Client) addSecondAddress(ctx context.Context, partners []string, first signUp, initial *records.StoredAccount) error {
+	second, err := c.createSecondAddress(ctx, partners)
+	if err != nil {
+		return err
+	}
+	return c.Store.Update(context.WithoutCancel(ctx), func(tx *store.Tx) error {
+		if stored, err := records.LoadAccount(tx); err != nil {
+			return err
+		} else if !reflect.DeepEqual(stored, initial) {
+			return errors.New("another command has used the new profile in the meantime")
+		}
+		return c.saveFirstAddresses(tx, []signUp{first, second}, time.Unix(int64(initial.State.Version())+1, 0))
+	})
 }
 
 // createSecondAddress signs up on one of partners, in random order. It asks for a relay's info first:

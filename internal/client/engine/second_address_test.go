@@ -2,8 +2,10 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 
 	"example.org/vostok/internal/client/automove"
@@ -74,4 +76,49 @@ func TestCreateKeepsTheFirstAddressIfItIsInterruptedWhileAPartnerHangs(t *testin
 		t.Errorf("addresses are on %q, expected relay1.test", domains)
 	}
 	requireNoError(t, device.Sync(t.Context()))
+}
+
+// What a second process finds during the first request to the partner is what a kill would leave.
+func TestCreateStoresTheProfileBeforeItAsksAPartner(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		syncs           bool
+		expectedDomains []string
+	}{"read": {false, []string{"relay1.test", "relay2.test"}}, "sync": {true, []string{"relay1.test"}}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relays, directory := relaytest.Start(t, 2, relaytest.Options{HasPartners: true}), t.TempDir()
+			var earlyVersion uint32
+			useProfile := sync.OnceValue(func() error {
+				other, err := Open(directory, profile.Options{Network: relays.Network()})
+				if err != nil {
+					return err
+				}
+				a, err := other.Records.ReadAccount()
+				if err == nil {
+					if earlyVersion = a.State.Version(); test.syncs {
+						err = other.Sync(t.Context())
+					}
+				}
+				return errors.Join(err, other.Close())
+			})
+			device, err := Create(t.Context(), directory, relays.Domain(0), profile.Options{Network: relays.Network(), WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
+				return transportFunc(func(request *http.Request) (*http.Response, error) {
+					if request.URL.Host == "relay2.test" {
+						_ = useProfile() // The test reads the result after Create.
+					}
+					return next.RoundTrip(request)
+				})
+			}})
+			requireNoError(t, err)
+			defer func() { requireNoError(t, device.Close()) }()
+			requireNoError(t, useProfile())
+			a, err := device.Records.ReadAccount()
+			requireNoError(t, err)
+			if domains := listDomains(a.State.ListAddresses()); !slices.Equal(domains, test.expectedDomains) || a.State.Version() > earlyVersion == test.syncs {
+				t.Errorf("version %d follows %d and has addresses on %q, expected %q, and a greater version for a second address", a.State.Version(), earlyVersion, domains, test.expectedDomains)
+			}
+			requireNoError(t, device.Sync(t.Context()))
+		})
+	}
 }
