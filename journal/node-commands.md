@@ -39,6 +39,9 @@ At first a peer stopped as soon as it had answered. If both answers were lost, t
 Going on without an answer could split the relay, and a peer that takes its retirement back when the leader greets it again could do so for a delayed greeting.
 So a retired peer now leaves Raft but keeps answering, also after a restart, until a second call tells it to stop.
 
+A kill of the leader after that call had the same effect, in four trials at random times: it waited for peers that refused to start.
+It now records that it is the last node before it stops them, and a start with that record detaches the store.
+
 ## A growing relay
 
 Every node waited for both peers after a start, so node 1 could not restart before the others

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
 )
@@ -75,6 +77,42 @@ func TestShrinkKeepsConfirmedMailAndRetiresTheOthers(t *testing.T) {
 	n.start(leader)
 	load.waitForProgress()
 	load.verify()
+}
+
+func TestRestartFinishesAnInterruptedShrink(t *testing.T) {
+	n := startThreeNodes(t)
+	load := newWorkload(t, n.networkFile)
+	client := &receiptClient{workload: load, sender: load.createAccount(peerDomain), recipient: load.createAccount(replicatedDomain)}
+	receipt := client.deliverMail()
+	for _, node := range n.machines[:server.NodeCount] {
+		n.stop(node, syscall.SIGKILL)
+		n.spawn(node, crashpoint.EnvironmentVariable+"=replica.before-stopping-peers")
+	}
+	var last *machine
+	waitUntil(t, func() (err error) {
+		if n.countCrashes() == 0 {
+			last = n.machines[n.waitUntilRedundant()]
+			_, err = server.Shrink(t.Context(), last.directory, server.ShrinkOptions{})
+		}
+		if n.countCrashes() == 0 {
+			return errors.Join(errors.New("the leader has not crashed"), err)
+		}
+		return nil
+	})
+	_ = last.process.Wait() // It has crashed.
+	n.spawn(last, crashpoint.EnvironmentVariable+"=relay.shrink.after-detach")
+	waitUntil(t, func() error {
+		if count := n.countCrashes(); count != 2 {
+			return fmt.Errorf("%d processes have crashed, expected 2", count)
+		}
+		return nil
+	})
+	_ = last.process.Wait()
+	n.start(last)
+	if lineage := client.waitForEpochAfter(receipt); !lineage.Contains(receipt) {
+		t.Errorf("the lineage %v lacks the receipt %v", lineage, receipt)
+	}
+	client.deliverMail()
 }
 
 func TestNodesChangeAddressesAndContinueWithoutTheThird(t *testing.T) {

@@ -190,12 +190,18 @@ func (n *Node) skipPeer(_ context.Context, id uint64) (struct{}, error) {
 	})
 }
 
-// ListRunningPeers returns the other nodes that answer at their addresses, apart from those
-// that this node has retired, which it stops. Only Membership, MembershipPath and Dial are read.
-func ListRunningPeers(ctx context.Context, options Options) (running []uint64) {
+// newCaller returns a Node that can only call its peers.
+func newCaller(options Options) *Node {
 	options.applyDefaults()
 	n := &Node{options: options, id: options.Membership.Node}
 	n.tlsConfig = n.buildTLSConfig()
+	return n
+}
+
+// ListRunningPeers returns the other nodes that answer at their addresses, apart from those
+// that this node has retired, which it stops. Only Membership, MembershipPath and Dial are read.
+func ListRunningPeers(ctx context.Context, options Options) (running []uint64) {
+	n := newCaller(options)
 	for _, id := range n.ListPeers() {
 		connection, err := n.dialPeer(ctx, id, kindStream)
 		if err != nil {

@@ -51,6 +51,8 @@ type Membership struct {
 	Retirement string `json:"retirement,omitempty"`
 	// AwaitsStop means that the node which has retired this one may not know that yet.
 	AwaitsStop bool `json:"awaits_stop,omitempty"`
+	// IsLastNode means that a shrink has left only this node, whose store is not detached yet.
+	IsLastNode bool `json:"is_last_node,omitempty"`
 }
 
 // NewMembership returns the membership of node 1 in a new cluster.

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -109,8 +110,23 @@ func (n *Node) RetirePeers(ctx context.Context, onlyIfGrowing bool) (unreachable
 			return nil, err
 		}
 	}
-	request.MaxTerm, request.IsFinal = 0, true
-	return slices.DeleteFunc(n.ListPeers(), func(id uint64) bool { return n.Call(ctx, id, callRetire, request, nil) == nil }), nil
+	// A restart would otherwise wait for peers that refuse to start.
+	if err := n.updateMembership(func(m *Membership) { m.IsLastNode = true }); err != nil {
+		return nil, err
+	}
+	crashpoint.Reach("replica.before-stopping-peers")
+	return n.stopPeers(ctx), nil
+}
+
+// stopPeers sends the final request, and returns the peers that have not confirmed it.
+func (n *Node) stopPeers(ctx context.Context) (unreachable []uint64) {
+	request := retirement{Reason: describeShrink(n.id), IsFinal: true}
+	return slices.DeleteFunc(n.ListPeers(), func(id uint64) bool { return n.Call(ctx, id, callRetire, request, nil) == nil })
+}
+
+// StopPeers repeats the end of RetirePeers for a stopped node with Membership.IsLastNode.
+func StopPeers(ctx context.Context, options Options) (unreachable []uint64) {
+	return newCaller(options).stopPeers(ctx)
 }
 
 // retireOnePeer returns nil once a peer has confirmed request. It keeps asking while the relay

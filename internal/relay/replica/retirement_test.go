@@ -58,3 +58,17 @@ func TestRetiredNodeAnswersOnlyItsSuccessorUntilItIsStopped(t *testing.T) {
 		t.Errorf("node %d has retired too: %s", other, reason)
 	}
 }
+
+// A node that stopped earlier would be reported as unreachable.
+func TestOtherCallsDoNotStopANodeBeforeItAnswersItsFinalRetirement(t *testing.T) {
+	c := startCluster(t, nil)
+	leaderID, followerID, _ := c.waitUntilRedundant()
+	leader, follower, request := c.getNode(leaderID), c.getNode(followerID), retirement{Reason: "removed", IsFinal: true}
+	_, err := follower.retire(t.Context(), request) // The retirement is stored, and not answered yet.
+	requireNoError(t, err)
+	for range probeCount {
+		requireNoError(t, leader.Call(t.Context(), followerID, callCheckComplete, struct{}{}, new(bool)))
+	}
+	requireNoError(t, leader.Call(t.Context(), followerID, callRetire, request, nil))
+	<-follower.Done()
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/witness"
@@ -49,19 +50,35 @@ func (s *Server) Shrink(ctx context.Context, options ShrinkOptions) (result Shri
 	}
 	s.node.Store(nil)
 	if err = node.Close(); err == nil {
-		err = replica.Detach(ctx, buildReplicaOptions(s.config, s.options), replica.AcceptLoss) // RetirePeers has verified the store.
-	}
-	if err == nil {
-		err = removeMembership(s.config)
-	}
-	if err == nil {
-		err = s.startAlone(ctx)
+		err = s.finishShrink(ctx)
 	}
 	if err != nil {
 		s.closeErr = fmt.Errorf("shrink to one node (finish with `vostok relay node detach --others-are-gone --accept-loss`): %w", err)
 		s.markDone()
 	}
 	return result, s.closeErr
+}
+
+// finishShrink starts the last node, which is closed, as a one-node relay.
+func (s *Server) finishShrink(ctx context.Context) error {
+	// RetirePeers has verified the store.
+	if err := replica.Detach(ctx, buildReplicaOptions(s.config, s.options), replica.AcceptLoss); err != nil {
+		return err
+	}
+	crashpoint.Reach("relay.shrink.after-detach")
+	if err := removeMembership(s.config); err != nil {
+		return err
+	}
+	return s.startAlone(ctx)
+}
+
+// resumeShrink finishes a shrink whose process has ended after a peer had retired.
+func (s *Server) resumeShrink(ctx context.Context, membership replica.Membership) error {
+	options := buildReplicaOptions(s.config, s.options)
+	options.Membership = membership
+	s.options.Logger.Warn("finishing an interrupted shrink; remove the other machines from the domain's A and AAAA records",
+		"unreachable_nodes", replica.StopPeers(ctx, options))
+	return s.finishShrink(ctx)
 }
 
 // Shrink is Server.Shrink for the node that runs in directory.

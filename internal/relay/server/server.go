@@ -140,6 +140,8 @@ func (s *Server) start(ctx context.Context) (err error) {
 	membership, err := replica.ReadMembership(s.config.resolvePath(membershipFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = s.startAlone(ctx)
+	} else if err == nil && membership.IsLastNode {
+		err = s.resumeShrink(ctx, membership)
 	} else if err == nil {
 		err = s.startAsNode(membership)
 	}
