@@ -55,6 +55,7 @@ a shutdown causes twice the moves, each with twice the deliveries. And a second 
 Adding it as an ordinary change would make the partner's address the newest, and so the one that sends, and would leave a new profile with a
 change to announce. Both addresses therefore form the first list, with the chosen relay first.
 
-That puts the partner's sign-up before the profile's commit. It is bounded to 10 s, and an interrupt in that time still stores the first
-address. Only a `kill -9` or power loss then loses an empty account whose address nobody has seen, with its invitation if it used one.
+At first the partner's sign-up, of up to 10 s, preceded the profile's commit, and a `kill -9` in that time lost the account and its invitation.
+The profile is now stored with one address, and its list is then replaced by one with both and the next version. If another command has changed the account
+in between, it keeps one address.
 Hedging the sign-ups themselves would leave accounts with several operators on a slow network, so only the request for `/info` is hedged.

@@ -14,10 +14,16 @@ They choose their names, and their app never repeats a forward.
 **Nothing waits for a write.** Otherwise a sign-up or a move would depend on other operators. The disk that is lost takes the pending copies along, which are
 those of the last round trip. An outdated copy can then start a drain that had been stopped; a device repairs that as before.
 
+**The version was not enough.** An operator's commands have none, so a restore undid changed targets, a stop and a ban. A state now also has
+a revision, the time of its last change, and a copy replaces the whole state if its version, or else its revision, is greater.
+
+**A drain's copy includes the account.** Keys are secret and cannot be listed, so the recovery reads only the accounts of the backup. A user who signed
+up and left after the backup never logs in, and their mail was deferred until it expired. A deferral or a new account now starts a lookup, of at most 256 addresses a second.
+
 **One witness per value,** chosen by its key, and the next after a failure. Three would triple the cost during a shutdown, for the case that two relays lose their disks together.
 
 **Cost,** by calculation: one record write for each start, change and end of a drain, beside the 6 record operations of a holder alone. A shutdown with 350,000 movers stores about
 90 MB on each of three witnesses, whose quota is 2 GiB. A restore reads three records per account. For 30 days after it, a sign-up with a chosen name waits for the witnesses, up to 5 s.
 
 **Tests.** `relaytest` turns the copies off, because its tests of restores check what a device repairs, and would race with the recovery.
-`TestChosenNameKeepsItsPasswordAcrossARestore` and `TestRestoredRelayRecoversTheStatesOfItsAddresses` turn them on. The simulator and all tests of real processes have them.
+The tests in `internal/relay/server/witness_copies_test.go` turn them on. The simulator and all tests of real processes have them.
