@@ -42,4 +42,6 @@ Skipping that fetch for every address would lose mail at a relay that cannot giv
 A sibling that had not learned of the move logged in first. It cannot ask its current relay for a proof, which a relay that has lost the account could not give either. After 30 days
 without the account record, it now reads that from the record relays before any login. The test of that found a second path: `run` downloaded the fetched IDs of a closing mailbox beside the last fetch.
 
-What remains: such a sibling still logs in if no record relay answers, and so does a device without a lease that asks a retired holder for its evidence. A domain that changes hands during the 30 days is not noticed, and a stock relay's domain stays a fallback for submissions while it is fetched.
+A device without a lease asks a retired holder for its evidence, and needs the same proof first.
+
+What remains is a [limit](../docs/guarantees.md#limits): such a sibling still logs in if no record relay answers, and so does the last fetch at a relay that can give no proof. A domain that changes hands during the 30 days is not noticed, and a stock relay's domain stays a fallback for submissions while it is fetched.

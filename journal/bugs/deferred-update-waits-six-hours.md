@@ -17,5 +17,5 @@ The holder had tried minutes before that login, and the run ended without the up
 **Cost.** One query per distinct address and poll, however many uploads name it, without a lease, a record operation or a commit, and 8 bytes of memory
 per deferred recipient. A recipient who is deferred for another reason, such as a full mailbox, is retried every 25 minutes.
 
-**Tests.** `TestLostAccountGetsTheUpdateWhileTheMoverIsOffline`, `TestDeferredRecipientIsReachedInTimeAfterTheFirstDay`,
+**Tests.** `TestLostAccountGetsTheUpdateWithin30Minutes`, `TestDeferredRecipientIsReachedInTimeAfterTheFirstDay`,
 `TestDeletedAccountCostsOneQueryPerPollForAllUploads`, and the phase "lost accounts" of `test/blackbox`.

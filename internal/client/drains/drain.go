@@ -240,7 +240,7 @@ func (c *Service) sendRequest(ctx context.Context, obligation Obligation) (api.D
 	case ledger.AddressActive:
 		return api.DrainStatus{}, c.API.DeleteDrain(ctx, obligation.Login, obligation.Goal.Request.Version)
 	case ledger.AddressRetired:
-		return c.postRetirement(ctx, obligation)
+		return c.Moves.PostRetirement(ctx, obligation.Login, obligation.Goal.Request.Version)
 	default:
 		return c.API.PutDrain(ctx, obligation.Login, obligation.Goal.Request)
 	}

@@ -9,14 +9,11 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/format/drainorder"
 )
-
-// ErrOtherServer means that the server at a former domain does not have the mailbox.
-var ErrOtherServer = errors.New("the server no longer has the account")
 
 // LastFetch is one attempt to read the mailbox of an ended drain to its end.
 type LastFetch struct {
@@ -24,11 +21,10 @@ type LastFetch struct {
 	PostponedUntil time.Time
 
 	service *Service
+	account *announce.Account
 	owner   profile.Address
 	// mayAcceptMail is true if the relay was not known to have retired the address.
 	mayAcceptMail bool
-	// isFlagged is true if the relay is known to answer posted orders.
-	isFlagged bool
 }
 
 // PlanLastFetch returns the next attempt for the closing mailbox of owner.
@@ -38,34 +34,22 @@ func (c *Service) PlanLastFetch(owner profile.Address) (LastFetch, error) {
 		return LastFetch{}, err
 	}
 	drain, now := a.Progress.Drains[owner], c.Records.GetCorrectedTime(a)
-	attempt := LastFetch{service: c, owner: owner, mayAcceptMail: drain.NeedsRetirement()}
-	domain, err := profile.Read(c.Profile, func(tx *store.Tx) (ledger.Domain, error) { return tx.GetDomain(owner.Domain()) })
-	attempt.isFlagged = len(domain.Lineage) > 0 || drain.Receipt != api.Position{} || records.WasFlagged(a, owner)
+	attempt := LastFetch{service: c, account: a, owner: owner, mayAcceptMail: drain.NeedsRetirement()}
 	if dueAt := drain.ComputeLastFetchTime(now); dueAt.After(now) {
 		attempt.PostponedUntil = records.ConvertToDeviceTime(a, dueAt)
 	}
-	return attempt, err
+	return attempt, nil
 }
 
-// VerifyRelay precedes the login, so that a later owner of the domain does not get the password. It returns
-// ErrOtherServer if the server cannot prove that it has the account, although the address's relay could.
+// VerifyRelay is move.Service.VerifyFormerRelay, and precedes the login.
 func (f LastFetch) VerifyRelay(ctx context.Context, password string) error {
-	if !f.isFlagged || !drainorder.IsGeneratedPassword(password) {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
-	defer cancel()
-	_, err := f.service.postRetirement(ctx, Obligation{Login: api.Credentials{Address: f.owner, Password: password}}) // Version 0 changes nothing.
-	if ledger.IsAccountUnknown(err) {
-		return ErrOtherServer
-	}
-	return err
+	return f.service.Moves.VerifyFormerRelay(ctx, f.account, api.Credentials{Address: f.owner, Password: password})
 }
 
 // RecordLoginFailure postpones the next attempt. A refusal ends the attempts instead, unless the relay
 // has not confirmed the retirement, as during a suspension of the account.
 func (f LastFetch) RecordLoginFailure(ctx context.Context, cause error) error {
-	if (errors.Is(cause, fetch.ErrLoginRefused) || errors.Is(cause, ErrOtherServer)) && !f.mayAcceptMail {
+	if (errors.Is(cause, fetch.ErrLoginRefused) || errors.Is(cause, move.ErrOtherServer)) && !f.mayAcceptMail {
 		return f.Finish(ctx)
 	}
 	return f.service.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) error {

@@ -2,9 +2,7 @@ package drains
 
 import (
 	"context"
-	"crypto/hmac"
 
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/format/drainorder"
@@ -27,21 +25,4 @@ func (c *Service) mailDrainOrder(ctx context.Context, a *announce.Account, oblig
 	defer cancel()
 	_, _, err = c.Outgoing.SubmitMail(ctx, mail)
 	return err
-}
-
-// postRetirement sends the order of obligation without a login. A server that cannot prove that it
-// has the account counts as one that lacks it.
-func (c *Service) postRetirement(ctx context.Context, obligation Obligation) (api.DrainStatus, error) {
-	signed, err := drainorder.SignRetirement(obligation.Login, obligation.Goal.Request.Version)
-	if err != nil {
-		return api.DrainStatus{}, err
-	}
-	receipt, err := c.API.PostDrainOrder(ctx, obligation.Login.Address.Domain(), api.DrainOrder{Signed: signed})
-	if err != nil {
-		return api.DrainStatus{}, err
-	}
-	if !hmac.Equal(receipt.Proof, drainorder.ComputeProof(drainorder.DerivePublicKey(obligation.Login), signed)) {
-		return api.DrainStatus{}, api.Errorf(api.CodeNotFound, "the server has not proved that it has the account")
-	}
-	return api.DrainStatus{Position: receipt.Position}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay/relaytest"
 )
@@ -148,6 +149,43 @@ func TestDeviceThatMissedTheWholeDrainGivesALaterOwnerNoList(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// In both cases the device sees the same from a later owner as from its own relay.
+func TestKnownIssueLaterOwnerGetsThePasswordIfNoProofIsPossible(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(*testing.T, *relaytest.Network) (returning *testDevice, former profile.Address){
+		"no relay tells a sibling of the move": func(t *testing.T, relays *relaytest.Network) (*testDevice, profile.Address) {
+			mover := createTestDevice(t, relays, 1)
+			former, sibling := mover.getFirstLogin().Address, mover.linkSibling()
+			syncDevices(sibling, mover)
+			mover.moveTo(0)
+			relays.Stop(0)
+			return sibling, former
+		},
+		"a chosen password has no order key": func(t *testing.T, relays *relaytest.Network) (*testDevice, profile.Address) {
+			former := profile.Address("chosenname@" + relays.Domain(1))
+			mover := &testDevice{t: t, relays: relays, directory: t.TempDir()}
+			mover.adoptClient(Create(t.Context(), mover.directory, "dclogin:"+former.String()+"?v=1&p=chosen-password", mover.buildOptions()))
+			mover.moveTo(0)
+			return mover, former
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relays := relaytest.Start(t, 2, relaytest.Options{})
+			device, former := prepare(t, relays)
+			relays.Stop(1)
+			relays.Clock().Jump(40 * 24 * time.Hour)
+			restartWithEmptyStore(t, relays, 1)
+			for range 3 {
+				_ = device.Sync(t.Context()) // It fails at a stopped relay.
+				relays.Clock().Jump(time.Hour)
+			}
+			_, err := relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: server.AccountShow})
+			knownissue.ExpectFailure(t, err != nil, "the later owner has the account %s, expected no login", former)
+		})
 	}
 }
 

@@ -146,15 +146,20 @@ func TestStandbyKeepsAFormerAddressUntilItsSuccessorIsDelivered(t *testing.T) {
 }
 
 // The relay second has lost dave's account, and defers the update until his next login.
-func TestLostAccountGetsTheUpdateWhileTheMoverIsOffline(t *testing.T) {
-	simtest.RunText(t, offlineMover+"user dave far offline\ncontacts alice dave\n", simtest.Options{Script: func(w *simtest.World) {
-		for _, step := range []string{"backup second", "move dave second now stay=0s", "rollback second", "move alice new now no_forward stay=0s",
-			"sync alice", "jump 10d", "sync dave"} {
-			runSteps(t, w, step)
-			time.Sleep(6 * time.Minute)
-		}
-		time.Sleep(24 * time.Minute)
-		runSteps(t, w, "sync dave")
-		requireContactDomain(t, w, "dave", "new")
-	}})
+func TestLostAccountGetsTheUpdateWithin30Minutes(t *testing.T) {
+	for name, lastSteps := range map[string][]string{"offline mover": nil, "online mover": {"online alice"}} {
+		t.Run(name, func(t *testing.T) {
+			simtest.RunText(t, offlineMover+"user dave far offline\ncontacts alice dave\n", simtest.Options{Script: func(w *simtest.World) {
+				for _, step := range []string{"backup second", "move dave second now stay=0s", "rollback second", "move alice new now no_forward stay=0s",
+					"sync alice", "jump 10d", "sync dave"} {
+					runSteps(t, w, step)
+					time.Sleep(6 * time.Minute)
+				}
+				runSteps(t, w, lastSteps...)
+				time.Sleep(24 * time.Minute)
+				runSteps(t, w, "sync dave")
+				requireContactDomain(t, w, "dave", "new")
+			}})
+		})
+	}
 }

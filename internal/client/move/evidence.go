@@ -41,6 +41,10 @@ func (p *pass) askRetiredHolders(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
 	defer cancel()
 	for _, login := range p.evidence.ListRetiredHolders(p.account, p.GetTimers()) {
+		if err := p.VerifyFormerRelay(ctx, p.account, login); err != nil {
+			p.LogFailure(ctx, "verify the relay of a retired address", err)
+			continue
+		}
 		list, err := p.API.ListUploads(ctx, login, false)
 		p.LogFailure(ctx, "list the uploads of a retired address", err)
 		for _, status := range list.Uploads {

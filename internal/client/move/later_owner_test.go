@@ -4,11 +4,17 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/simtest"
 )
 
-// The erased relay stands for a later owner of the domain. It would create an account at any login.
+// hasAccount is for an erased relay, which stands for a later owner of the domain. It creates an account at any login.
+func hasAccount(t *testing.T, w *simtest.World, relay string, former address.Address) bool {
+	_, err := w.GetServer(relay).ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: server.AccountShow})
+	return err == nil
+}
+
 func TestSiblingThatMissedAMoveGivesALaterOwnerNoPassword(t *testing.T) {
 	for _, firstStep := range []string{"sync alice.1", "online alice.1"} {
 		t.Run(firstStep, func(t *testing.T) {
@@ -24,10 +30,29 @@ func TestSiblingThatMissedAMoveGivesALaterOwnerNoPassword(t *testing.T) {
 				if addresses := getStatus(t, w, "alice.1").Addresses; addresses[0].Domain() != w.GetDomain("new") {
 					t.Errorf("alice.1 has the addresses %v, expected one on the new relay", addresses)
 				}
-				if info, err := w.GetServer("old").ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: server.AccountShow}); err == nil {
-					t.Errorf("the later owner has the account %+v, expected no login", info)
+				if hasAccount(t, w, "old", former) {
+					t.Errorf("the later owner has the account %s, expected no login", former)
 				}
 			})
 		})
 	}
+}
+
+// Without a progress record, and while its new relay is down, the device asks the earlier relay of its burst for evidence.
+func TestMoverWithoutALeaseGivesALaterOwnerNoPassword(t *testing.T) {
+	runScriptWithoutVerdict(t, "settings no_record_relays\n"+offlineMover, func(w *simtest.World) {
+		runSteps(t, w, "move alice second stay=0s")
+		former := getStatus(t, w, "alice").Addresses[0]
+		runSteps(t, w, "move alice new stay=0s")
+		time.Sleep(20 * time.Minute)
+		runSteps(t, w, "jump 40d", "erase second", "kill new for=1h")
+		for range 3 {
+			time.Sleep(time.Minute)
+			_ = w.Do("sync alice") // It may fail at the new relay.
+		}
+		time.Sleep(time.Minute)
+		if hasAccount(t, w, "second", former) {
+			t.Errorf("the later owner has the account %s, expected no login", former)
+		}
+	})
 }
