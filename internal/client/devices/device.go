@@ -80,6 +80,10 @@ func (c *Service) ListDevices() ([]Device, error) {
 // reservation is removed with RemoveDevice.
 func (c *Service) ExportDevice(ctx context.Context, path string) error {
 	reservation := account.Device{ID: profile.GenerateDeviceID(), LinkedAt: account.NewTimestamp(c.Clock.Now()), Reserved: true}
+	lastCopiedID, err := profile.Read(c.Profile, (*store.Tx).GetLastMessageID)
+	if err != nil {
+		return err
+	}
 	reserve := func(tx *store.Tx, state *account.State) error {
 		if len(state.ListLinkedDevices()) >= MaxDevices {
 			return fmt.Errorf("the account has %d devices, which is the limit; remove one first", MaxDevices)
@@ -88,12 +92,16 @@ func (c *Service) ExportDevice(ctx context.Context, path string) error {
 		self.Location = c.computeLocation(tx)
 		state.PutDevice(self)
 		state.PutDevice(reservation)
-		return nil
+		// The copy may lack a later message, which an only device has sent to no sibling.
+		if lastID, err := tx.GetLastMessageID(); err != nil || lastID == lastCopiedID {
+			return err
+		}
+		return siblings.ScheduleComparison(tx)
 	}
 	// The reservation follows the copy, because a disk that fails the copy may also fail the removal
 	// of a reservation. ApplyDeviceLinks lets no mail be acknowledged between the two.
 	isReserved := false
-	err := c.Store.Export(ctx, path, func(tx *store.Tx) error {
+	err = c.Store.Export(ctx, path, func(tx *store.Tx) error {
 		return tx.PutState(linkStateName, store.State{Format: linkStateFormat, Value: []byte(reservation.ID)})
 	}, func() error {
 		if err := c.updateDevices(ctx, reserve); err != nil {
