@@ -320,7 +320,7 @@ func lookUpAfterAHiddenMove(t *testing.T, stoppedIndexes ...int) (indexes []int)
 
 // The hidden relay has seen the key in the mover's earlier lookups, and would see which relay reads it now.
 func TestLookupOmitsAHiddenRelayWhileAnotherAnswers(t *testing.T) {
-	if indexes := lookUpAfterAHiddenMove(t, 2); !slices.Equal(indexes, []int{2, 3}) {
+	if indexes := lookUpAfterAHiddenMove(t); !slices.Equal(indexes, []int{2, 3}) {
 		t.Errorf("the lookup has gone to the relays %v, expected 2 and 3", indexes)
 	}
 }
