@@ -172,11 +172,13 @@ func (s *Service) exchange(ctx context.Context, tasks []*task,
 
 // loadTasks releases the entries that it returns no task for.
 func (s *Service) loadTasks(ctx context.Context, entries []*entry) (tasks []*task) {
-	now, isOpen := s.clock.Now(), s.newDestinationCache().isOpen
+	now, destinations := s.clock.Now(), s.newDestinationCache()
 	epoch := crc64.Checksum([]byte(s.options.GetEpoch()), crc64.MakeTable(crc64.ECMA))
 	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		for recipientCount := 0; len(entries) > 0 && recipientCount < maxBatchRecipients; entries = entries[1:] {
-			t := &task{entry: entries[0], round: round{memory: &entries[0].memory, timers: s.timers, isOpen: isOpen, epoch: epoch}}
+			t := &task{entry: entries[0], round: round{
+				memory: &entries[0].memory, timers: s.timers, isOpen: destinations.isOpen, hasLongOutage: destinations.hasLongOutage, epoch: epoch,
+			}}
 			if t.err = s.loadTask(reader, t, now); t.err != nil || t.upload == nil {
 				s.finishTask(ctx, t)
 				continue
@@ -204,6 +206,8 @@ type destinationState struct {
 	isOpen bool
 	// mayReturn is true for a domain whose outage is so short that it will probably end within a lease.
 	mayReturn bool
+	// hasLongOutage is true once every lease that mayReturn has admitted is over.
+	hasLongOutage bool
 }
 
 func (s *Service) newDestinationCache() *destinationCache {
@@ -217,13 +221,19 @@ func (c *destinationCache) getState(domain string) destinationState {
 	if !found {
 		current := c.service.options.Queue.GetDestination(domain)
 		isDown := !current.DownSince.IsZero()
-		state = destinationState{!isDown && !current.HasBacklog, isDown && c.service.options.Clock.Now().Sub(current.DownSince) < shortOutage}
+		state = destinationState{
+			isOpen:        !isDown && !current.HasBacklog,
+			mayReturn:     isDown && c.service.options.Clock.Now().Sub(current.DownSince) < shortOutage,
+			hasLongOutage: current.DownFor >= shortOutage+c.service.timers.lease,
+		}
 		c.states[domain] = state
 	}
 	return state
 }
 
 func (c *destinationCache) isOpen(domain string) bool { return c.getState(domain).isOpen }
+
+func (c *destinationCache) hasLongOutage(domain string) bool { return c.getState(domain).hasLongOutage }
 
 // canQueue reports whether a lease that the holder has taken anyway includes domain.
 func (c *destinationCache) canQueue(domain string) bool {
@@ -264,7 +274,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 	}
 	u.needsReport = u.needsReport || t.memory.hasUnusedClaim
 	hasReady := u.hasReady(t.isOpen, now)
-	if !hasReady && u.isSending(now) {
+	if !hasReady && u.isSending(t.hasLongOutage, now) {
 		// Most attempts end within seconds, and then need one report and one commit.
 		// Stragglers delay the report of the others by a round.
 		t.isDirty = t.isDirty && now.Sub(t.memory.wroteAt).Abs() >= t.timers.round && now.Sub(u.sentAt).Abs() >= t.timers.round
@@ -325,7 +335,7 @@ func (t *task) computeWait(now time.Time) (next wait) {
 		}
 		return next
 	}
-	isSending := u.isSending(now)
+	isSending := u.isSending(t.hasLongOutage, now)
 	switch {
 	case isSending:
 		// The queue signals the end of an attempt. The poll reports a part of it.

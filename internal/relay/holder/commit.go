@@ -32,7 +32,7 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 	var commits errgroup.Group
 	commits.SetLimit(concurrentCommits)
 	for index, t := range tasks {
-		t.isOpen, tasks[index] = destinations.isOpen, nil
+		t.isOpen, t.hasLongOutage, tasks[index] = destinations.isOpen, destinations.hasLongOutage, nil
 		if t.err == nil && !t.isDirty && !t.outcome.maySend && !t.outcome.isReported && !t.hasLearned && !t.hasNewWaits {
 			if t.next = t.computeWait(s.clock.Now()); !t.next.isFinished() {
 				s.finishTask(ctx, t)
@@ -56,8 +56,12 @@ func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) 
 	if t.outcome.maySend && s.mayRepeatAny(t, now) {
 		// Half of the lease remains for the batches.
 		queryCtx, cancel := context.WithTimeout(ctx, s.clock.ToRealDuration(t.leaseEnd.Sub(now)/2))
-		t.known.delivered = t.known.delivered.Union(s.findStoredRecipients(queryCtx, t, canQueue, now))
+		stored, unverifiedDomains := s.findStoredRecipients(queryCtx, t, canQueue, now)
 		cancel()
+		if t.known.delivered = t.known.delivered.Union(stored); len(unverifiedDomains) > 0 {
+			// The queue may not know of that outage yet. The wait for the confirmation restarts.
+			canQueue, t.isOpen, t.memory.readyRoundCount = canQueue.excludeDomains(unverifiedDomains), t.isOpen.excludeDomains(unverifiedDomains), 0
+		}
 	}
 	if t.upload.applyEvidence(t.known, now); t.outcome.maySend {
 		ready = slices.DeleteFunc(slices.Clone(t.upload.groups), func(entry group) bool {

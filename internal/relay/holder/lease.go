@@ -67,6 +67,8 @@ type round struct {
 	memory *memory
 	timers timers
 	isOpen isOpenFunc
+	// hasLongOutage reports whether a domain has been down for longer than any lease that included it.
+	hasLongOutage func(domain string) bool
 	// epoch changes when the relay is restored.
 	epoch uint64
 
@@ -416,12 +418,18 @@ func (r *round) awaitsConfirmation(now time.Time) bool {
 		return false
 	}
 	for target := range r.upload.iterateDestinations {
-		if target.isReady(r.isOpen, now) && slices.ContainsFunc(target.recipients, func(held recipient) bool { return state.unconfirmed.Contains(held.getDeliveryTag()) }) {
+		if target.isReady(r.isOpen, now) && r.hasUnconfirmedRecipient(*target) {
 			state.hasAwaitedConfirmation = true
 			return true
 		}
 	}
 	return false
+}
+
+// hasUnconfirmedRecipient reports whether another holder has sent to a recipient of target without a reply.
+func (r *round) hasUnconfirmedRecipient(target destination) bool {
+	return len(r.memory.unconfirmed) > 0 &&
+		slices.ContainsFunc(target.recipients, func(held recipient) bool { return r.memory.unconfirmed.Contains(held.getDeliveryTag()) })
 }
 
 // listUnclaimed returns the answering record relays without an unexpired claim of another upload.
@@ -442,7 +450,7 @@ func (r *round) shouldWithdraw(now time.Time) bool {
 		claimant := r.memory.seen[domain].claimant
 		hasClaim, isOutranked = hasClaim || claimant == r.getNonce(), isOutranked || claimant > r.getNonce() && r.isClaimedByOther(domain, now)
 	}
-	return hasClaim && (isOutranked || r.lacksMajority()) && !r.upload.isSending(now)
+	return hasClaim && (isOutranked || r.lacksMajority()) && !r.upload.isSending(r.hasLongOutage, now)
 }
 
 // planWrite decides whether to send, and returns the writes of the claim or of the report.
@@ -462,7 +470,7 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	}
 	r.written = release.Progress{Delivered: r.upload.delivered}
 	switch {
-	case r.isClaiming || r.upload.needsReport && r.upload.isSending(now):
+	case r.isClaiming || r.upload.needsReport && r.upload.isSending(r.hasLongOutage, now):
 		// A report would let another holder send what this one can still send, or may have sent.
 		r.written.Claimant = r.getNonce()
 	case !r.upload.needsReport:

@@ -130,11 +130,13 @@ func (m *model) listRecorded(u *upload) (recorded release.TagSet) {
 	return release.NewTagSet(recorded)
 }
 
+func hasNoLongOutage(string) bool { return false }
+
 // advanceHolder runs one record operation of h, or the decision that follows the last.
 func (m *model) advanceHolder(h *modelHolder) {
 	if h.round == nil {
 		if !m.now.Before(h.nextRoundAt) && !m.now.Before(h.upload.getDueTime()) {
-			h.round = &round{upload: h.upload, memory: &h.memory, timers: modelTimers, isOpen: func(string) bool { return !m.isDestinationDown }}
+			h.round = &round{upload: h.upload, memory: &h.memory, timers: modelTimers, isOpen: func(string) bool { return !m.isDestinationDown }, hasLongOutage: hasNoLongOutage}
 			operations, err := h.round.planFastRound(m.now)
 			if h.step, h.operations, h.results, h.recorded = -1, operations, nil, m.listRecorded(h.upload); err != nil {
 				m.t.Fatal(err)
@@ -213,7 +215,7 @@ func (m *model) checkInvariants() {
 	leaseCounts := map[uint32]int{}
 	for _, h := range m.holders {
 		u, held := h.upload, h.upload.listHeldTags()
-		if u.isSending(m.now) && m.now.Before(u.leaseEnd) && !h.isLeaseForced {
+		if u.isSending(hasNoLongOutage, m.now) && m.now.Before(u.leaseEnd) && !h.isLeaseForced {
 			if leaseCounts[u.version]++; leaseCounts[u.version] > 1 {
 				m.t.Fatalf("version %d has two leases", u.version)
 			}

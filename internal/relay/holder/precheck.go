@@ -20,7 +20,8 @@ var foundCount = counter.New("release_found", "Updates that a holder did not sen
 func (s *Service) mayRepeat(t *task, target destination, now time.Time) bool {
 	u := t.upload
 	lateness, minOutage := now.Sub(u.holdEnd), t.timers.forcedRelease-2*t.timers.round
-	if u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && lateness >= StandbyDelay || !target.retryAt.IsZero() {
+	if u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && lateness >= StandbyDelay ||
+		!target.retryAt.IsZero() || t.hasUnconfirmedRecipient(target) {
 		return true
 	} else if lateness < minOutage {
 		return false
@@ -39,8 +40,9 @@ func (s *Service) mayRepeatAny(t *task, now time.Time) bool {
 }
 
 // findStoredRecipients asks the destinations about the recipients that canQueue admits and mayRepeat selects, and returns the
-// delivery tags of those that they have. Any other answer, or none, leaves a recipient to be sent.
-func (s *Service) findStoredRecipients(ctx context.Context, t *task, canQueue isOpenFunc, now time.Time) release.TagSet {
+// delivery tags of those that they have. Any other answer, or none, leaves a recipient to be sent, except in
+// unverifiedDomains: those are down, and may have stored another holder's unconfirmed batch.
+func (s *Service) findStoredRecipients(ctx context.Context, t *task, canQueue isOpenFunc, now time.Time) (_ release.TagSet, unverifiedDomains []string) {
 	u, stored := t.upload, []release.Tag(nil)
 	for _, entry := range u.groups {
 		entry.destinations = slices.DeleteFunc(slices.Clone(entry.destinations), func(target destination) bool {
@@ -64,9 +66,11 @@ func (s *Service) findStoredRecipients(ctx context.Context, t *task, canQueue is
 		for index, answers := range report.Answers {
 			if status := answers[0].Status; status == api.DeliveryStored || status == api.DeliveryFetched {
 				stored = append(stored, tags[index])
+			} else if answers[0].Cause == api.CauseDomainDown && t.memory.unconfirmed.Contains(tags[index]) {
+				unverifiedDomains = append(unverifiedDomains, request.Queries[index].Address.Domain())
 			}
 		}
 	}
 	foundCount.Add(len(stored))
-	return release.NewTagSet(stored)
+	return release.NewTagSet(stored), unverifiedDomains
 }

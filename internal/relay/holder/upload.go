@@ -356,6 +356,10 @@ func indexExceptions(results map[address.Address]envelope.Result) map[exceptionK
 // isOpenFunc reports whether a domain is neither down nor has a backlog.
 type isOpenFunc func(domain string) bool
 
+func (isOpen isOpenFunc) excludeDomains(domains []string) isOpenFunc {
+	return func(domain string) bool { return isOpen(domain) && !slices.Contains(domains, domain) }
+}
+
 // isReady reports whether a claim would let the holder send to the destination now.
 // A retry time that is too far ahead shows that the clock was set back.
 func (d *destination) isReady(isOpen isOpenFunc, now time.Time) bool {
@@ -375,7 +379,13 @@ func (u *upload) hasReady(isOpen isOpenFunc, now time.Time) bool {
 // outcome is unknown. Others take over by then.
 const claimExtension = TakeoverTimeout - LeaseDuration
 
-// isSending reports whether a batch of the upload may start, or may have arrived without a reply.
-func (u *upload) isSending(now time.Time) bool {
-	return now.Before(u.leaseEnd.Add(claimExtension)) && len(u.listOpenTickets()) > 0
+// isSending reports whether a batch of the upload may start, or its reply may still arrive. An attempt at
+// a domain in a long outage does not count: its claim would block the other holders' recipients everywhere.
+func (u *upload) isSending(hasLongOutage func(domain string) bool, now time.Time) bool {
+	for target := range u.iterateDestinations {
+		if !target.ticket.IsZero() && !hasLongOutage(target.domain) {
+			return now.Before(u.leaseEnd.Add(claimExtension))
+		}
+	}
+	return false
 }
