@@ -17,7 +17,7 @@ The surge on 1,000 machines can run once, in about 58 minutes. An earlier run lo
 | Two of a mover's three record relays were lost, so the holder waited its 6 minutes, and the audit came first: 38 false violations. | 1,000 host processes | No verdict on that pair, but only if the audit began within 9 minutes. Waiting instead would cost over 100 core-hours. |
 | Each message of a user on a silent relay waited for its timeouts. A frequent writer was 42 messages behind when the schedule should have ended. | Rehearsal | Such users stop writing. |
 | [A device kept its connection to a frozen node](bugs/retries-keep-a-silent-connection-open.md). | Rehearsal | Fixed in the client. |
-| In both rehearsals, one online mover reached five contacts 12.7 minutes after the release. The one that I traced had moved meanwhile. At full size that can be after the start of the audit. The time matches a second upload that waits for the claim of the first, whose batch to a lost relay has no outcome; I did not confirm that on the holder. | Rehearsal | No verdict on such a pair if it is missing in an early audit. |
+| In both rehearsals, one online mover reached five contacts 12.7 minutes after the release. The one that I traced had moved meanwhile. At full size that can be after the start of the audit. The time matches a second upload that waits for the claim of the first, whose batch to a lost relay has no outcome; I did not confirm that on the holder. | Rehearsal | At first, no verdict on such a pair. That rule hid [a bug](bugs/dead-relay-renews-a-claim.md), and is gone. |
 
 Half of the rehearsed losses are `SIGSTOP` and not `SIGKILL`. The frequent writer and the frozen node need that: a killed process refuses connections at once, and a lost machine does not.
 

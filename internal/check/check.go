@@ -34,8 +34,6 @@ const (
 	toleratedOutage = 3 * time.Minute
 	// forcedReleaseTimeout is how long a holder waits for a majority of the record relays.
 	forcedReleaseTimeout = 6 * time.Minute
-	// takeoverTimeout is how long an upload waits for another one's unchanged claim.
-	takeoverTimeout = 12 * time.Minute
 	// deathThreshold is the outage after which a sender stops waiting for a forward.
 	deathThreshold = 10 * time.Minute
 	// chunkSize is the number of contacts that share one message of a set.
@@ -236,7 +234,7 @@ func (c *Checker) Finish() *Summary {
 		}
 		if current.isSkipped {
 			c.summary.Counters[CounterUsersNotAudited]++
-			c.summary.Counters[CounterPairsNotJudged] += int64(len(c.plan.ListAnnouncers(index)))
+			c.addUnjudgedPairs(CounterPairsNotAudited, len(c.plan.ListAnnouncers(index)))
 			continue
 		}
 		for _, mover := range c.plan.ListAnnouncers(index) {

@@ -78,53 +78,28 @@ func TestFaultOfAnotherHostsClientProcessDelaysChat(t *testing.T) {
 func TestUpdateThatStillWaitsForLostRecordRelaysIsNotJudged(t *testing.T) {
 	// The hold ends at 13 minutes, and the holder must have given up on a majority 9 minutes later.
 	for _, test := range []struct {
-		lostRelays []string
-		auditAt    time.Duration
-		expected   string
+		lostRelays      []string
+		lostAt, auditAt time.Duration
+		expected        string
 	}{
-		{[]string{"x.test", "y.test"}, 21 * time.Minute, ""},
-		{[]string{"x.test", "y.test"}, 22 * time.Minute, "reach"},
-		{[]string{"x.test"}, 21 * time.Minute, "reach"},
+		{[]string{"x.test", "y.test"}, time.Minute, 21 * time.Minute, ""},
+		{[]string{"x.test", "y.test"}, time.Minute, 22 * time.Minute, "reach"},
+		{[]string{"x.test"}, time.Minute, 21 * time.Minute, "reach"},
+		{[]string{"x.test", "y.test"}, 15 * time.Minute, 23 * time.Minute, ""},
+		{[]string{"x.test", "y.test"}, 16 * time.Minute, 21 * time.Minute, "reach"},
 	} {
 		audit := auditDevice(carol, 0)
 		audit.At = test.auditAt
 		input := append(moveAlice(), history.Event{Kind: history.RecordRelaysSeen, At: time.Minute, User: alice, Text: "x.test,y.test,z.test"}, audit)
 		for _, domain := range test.lostRelays {
-			loss := failRelay(domain, 0, time.Minute, history.NeverUndone)
+			loss := failRelay(domain, test.lostAt, test.lostAt+time.Minute, history.NeverUndone)
 			loss.Text = HostLossKind
 			input = append(input, loss)
 		}
 		summary := judgeEvents(input)
-		if requireVerdict(t, summary, test.expected); (summary.Counters[CounterPairsNotJudged] == 1) != (test.expected == "") {
+		if requireVerdict(t, summary, test.expected); (summary.Counters[CounterPairsNotJudged] == 1 && summary.Counters[CounterPairsAwaitingRelease] == 1) != (test.expected == "") {
 			t.Errorf("%+v: the counters are %v, expected a pair without a verdict exactly if there is no violation", test, summary.Counters)
 		}
-	}
-}
-
-func TestUpdateThatMayWaitForATakeoverIsNotJudged(t *testing.T) {
-	online, moved := events{goOnline(0, alice, 0)}, changeList(0, bob, initialAddresses[bob], movedVersion, "bob@m.test")
-	// The hold ends at 13 minutes, and a second upload must have taken over 15 minutes later.
-	for name, test := range map[string]struct {
-		events     events
-		lostRelays []string
-		auditAt    time.Duration
-		expected   string
-	}{
-		"early audit":     {slices.Concat(online, moved), []string{"x.test"}, 27 * time.Minute, ""},
-		"late audit":      {slices.Concat(online, moved), []string{"x.test"}, 28 * time.Minute, "reach"},
-		"no lost relay":   {slices.Concat(online, moved), nil, 27 * time.Minute, "reach"},
-		"offline mover":   {moved, []string{"x.test"}, 27 * time.Minute, "reach"},
-		"unmoved contact": {online, []string{"x.test"}, 27 * time.Minute, "reach"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			checker, audit := New(fixedPlan{[]uint32{alice, bob, carol}}, Options{}), auditDevice(carol, 0)
-			audit.At = test.auditAt
-			for _, event := range slices.Concat(moveAlice(), test.events, events{audit}) {
-				checker.Add(event)
-			}
-			checker.SetLostHosts(func(uint32) bool { return false }, test.lostRelays)
-			requireVerdict(t, checker.Finish(), test.expected)
-		})
 	}
 }
 

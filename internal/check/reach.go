@@ -229,7 +229,7 @@ func (c *Checker) checkReach(index uint32, recipient *user) {
 		return
 	}
 	if c.isUserLost(index) {
-		c.summary.Counters[CounterPairsNotJudged]++
+		c.addUnjudgedPairs(CounterPairsWithLostMover, 1)
 		return
 	}
 	mover := c.findUser(index)
@@ -246,13 +246,22 @@ func (c *Checker) checkReach(index uint32, recipient *user) {
 	pair.checkFinalLists()
 	pair.attributeUpdateDelay()
 	switch {
+	case pair.isAwaitingRelease && !pair.isViolated && !c.hasLostRelay(slices.Concat(mover.relays, recipient.relays)):
+		c.addUnjudgedPairs(CounterPairsAwaitingRelease, 1)
+		return
 	case pair.isUnjudged && !pair.isViolated:
-		c.summary.Counters[CounterPairsNotJudged]++
+		c.addUnjudgedPairs(CounterPairsWithLostRelay, 1)
 		return
 	case pair.exemption != "" && !pair.isViolated:
 		c.summary.Exemptions["update_"+pair.exemption]++
 	}
 	c.summary.Promises.Reach.Checked++
+}
+
+// addUnjudgedPairs adds count to CounterPairsNotJudged, and to the counter of its cause.
+func (c *Checker) addUnjudgedPairs(causeCounter string, count int) {
+	c.summary.Counters[CounterPairsNotJudged] += int64(count)
+	c.summary.Counters[causeCounter] += int64(count)
 }
 
 // reachCheck holds the combined outcome for one mover and one contact.
@@ -261,6 +270,8 @@ type reachCheck struct {
 	outcome
 	mover, recipient *user
 	eligibleSince    time.Duration
+	// isAwaitingRelease means that isWaitingForLostRecordRelays has withheld a verdict.
+	isAwaitingRelease bool
 }
 
 func (r *reachCheck) addOutcome(next outcome, format string, arguments ...any) {
@@ -290,8 +301,8 @@ func (r *reachCheck) checkChange(owed *ownList) {
 		r.addOutcome(outcome{exemption: "merged_in_audit"}, "")
 		return
 	default:
-		if arrival == forever && (r.isWaitingForLostRecordRelays(owed) || r.isWaitingForTakeover(owed)) {
-			r.isUnjudged = true
+		if arrival == forever && r.isWaitingForLostRecordRelays(owed) {
+			r.isUnjudged, r.isAwaitingRelease = true, true
 			return
 		}
 		result := getPath().judge(arrival, getPath().computeArrivalDeadline(firstRead))
@@ -319,8 +330,8 @@ func (r *reachCheck) checkChange(owed *ownList) {
 	}
 }
 
-// isWaitingForLostRecordRelays reports whether two record relays of the mover were on lost hosts,
-// and the audit began before the holder must have released owed without them.
+// isWaitingForLostRecordRelays reports whether two record relays of the mover were lost before the release
+// of owed was overdue, and the audit began before the holder must have released it without them.
 func (r *reachCheck) isWaitingForLostRecordRelays(owed *ownList) bool {
 	var lossTimes []time.Duration
 	for _, target := range r.mover.recordRelays {
@@ -332,16 +343,8 @@ func (r *reachCheck) isWaitingForLostRecordRelays(owed *ownList) bool {
 		}
 	}
 	slices.Sort(lossTimes)
-	return len(lossTimes) >= 2 && r.end < max(r.estimateRelease(owed, forever), lossTimes[1])+forcedReleaseTimeout+toleratedOutage
-}
-
-// isWaitingForTakeover reports whether a running device of the mover may have uploaded owed again for the
-// recipient's new address, and the audit began before that upload must have taken over. The first one
-// keeps its claim while a batch to a lost relay has no known outcome.
-func (r *reachCheck) isWaitingForTakeover(owed *ownList) bool {
 	release := r.estimateRelease(owed, forever)
-	return len(r.lostRelays) > 0 && len(r.recipient.lists) > 1 && r.end < release+takeoverTimeout+toleratedOutage &&
-		slices.ContainsFunc(r.mover.devices, func(own *device) bool { return own.online.overlap(interval{owed.at, r.end}) })
+	return len(lossTimes) >= 2 && lossTimes[1] < release+toleratedOutage && r.end < max(release, lossTimes[1])+forcedReleaseTimeout+toleratedOutage
 }
 
 // judgeApplication also requires that target has the list after a restore, if a sibling has it.

@@ -39,10 +39,18 @@ const (
 	CounterFetchedUpdateBytes = "fetched_update_bytes"
 	// CounterInjectedUpdates counts fetched updates that a fault made.
 	CounterInjectedUpdates = "injected_updates_fetched"
-	// CounterPairsNotJudged counts pairs of a mover and a contact without a verdict,
-	// because the mover or a relay on their path was on a lost host, or the audit skipped the contact.
+	// CounterPairsNotJudged counts pairs of a mover and a contact without a verdict, as the sum of the
+	// next four. It lacks the pairs whose contact was on a lost host, which no other host knows.
 	CounterPairsNotJudged = "pairs_not_judged"
-	// CounterChatNotJudged counts the messages without a verdict, for one of the last two reasons.
+	// CounterPairsWithLostMover counts those whose mover was on a lost host.
+	CounterPairsWithLostMover = "pairs_not_judged_mover_lost"
+	// CounterPairsWithLostRelay counts those that failed while a relay of either user was on one.
+	CounterPairsWithLostRelay = "pairs_not_judged_relay_lost"
+	// CounterPairsAwaitingRelease counts those whose holder still waited for two lost record relays.
+	CounterPairsAwaitingRelease = "pairs_not_judged_record_relays_lost"
+	// CounterPairsNotAudited counts those whose contact the audit skipped.
+	CounterPairsNotAudited = "pairs_not_judged_not_audited"
+	// CounterChatNotJudged counts the messages without a verdict, because of a lost relay or a skipped recipient.
 	CounterChatNotJudged = "chat_not_judged"
 	// CounterUsersNotAudited counts the users for whom the audit had no time.
 	CounterUsersNotAudited = "users_not_audited"

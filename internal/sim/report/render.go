@@ -171,10 +171,34 @@ func (r *Report) describeCoverage() string {
 	}
 	text := fmt.Sprintf("%.1f%% of the pairs of a mover and a contact were judged.", 100*r.JudgedShare)
 	if len(r.LostHosts) > 0 {
-		text += fmt.Sprintf(" %d of %d hosts were lost. A pair has no verdict if one of its users was on one, or if it failed and one of their relays was.", len(r.LostHosts), r.HostCount)
+		text += fmt.Sprintf(" %d of %d hosts were lost, and nobody could count the pairs whose contact was on one.", len(r.LostHosts), r.HostCount)
 	}
 	if count := r.Counters[check.CounterUsersNotAudited]; count > 0 {
 		text += fmt.Sprintf(" The audit had no time for %s, chosen at random.", formatAmount(count, "user"))
+	}
+	var unjudged []string
+	for _, cause := range []struct{ counter, noun, reason string }{
+		{check.CounterPairsWithLostMover, "pair", "whose mover was on a lost host"},
+		{check.CounterPairsWithLostRelay, "pair", "whose update was late or missing after the loss of a relay of either user"},
+		{check.CounterPairsAwaitingRelease, "pair", "whose update was missing, but not yet due after the loss of two record relays"},
+		{check.CounterPairsNotAudited, "pair", "whose contact was not audited"},
+		{check.CounterChatNotJudged, "chat message", "with a lost relay or a recipient who was not audited"},
+	} {
+		if count := r.Counters[cause.counter]; count > 0 {
+			unjudged = append(unjudged, formatAmount(count, cause.noun)+" "+cause.reason)
+		}
+	}
+	if unjudged != nil {
+		text += " Without a verdict: " + strings.Join(unjudged, "; ") + "."
+	}
+	var untested []string
+	for _, result := range r.FaultResults {
+		if result.FiredCount == 0 && result.Key != result.Kind && len(r.LostHosts) > 0 {
+			untested = append(untested, formatFaultTitle(result.Key, result.Kind))
+		}
+	}
+	if untested != nil {
+		text += " These faults were skipped, or ran only on lost hosts: " + strings.Join(untested, ", ") + "."
 	}
 	return text
 }

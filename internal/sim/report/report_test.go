@@ -166,6 +166,17 @@ func TestHostThatOthersSawFailLeavesItsPairsUnjudged(t *testing.T) {
 	}
 }
 
+func TestCoverageCountsEachCauseAndNamesTheSkippedFaults(t *testing.T) {
+	report := Report{LostHosts: []int{1}, Counters: map[string]int64{
+		check.CounterPairsWithLostMover: 1200, check.CounterPairsWithLostRelay: 2, check.CounterPairsAwaitingRelease: 3, check.CounterPairsNotAudited: 4, check.CounterChatNotJudged: 5,
+	}, FaultResults: []FaultResult{{Key: "faults.0", Kind: "relay_kill", FiredCount: 1}, {Key: "faults.1", Kind: "relay_kill"}, {Key: check.NoFault, Kind: check.NoFault}}}
+	for _, expected := range []string{"1,200 pairs whose mover", "2 pairs whose update was late", "3 pairs whose update was missing", "4 pairs whose contact", "5 chat messages", "lost hosts: relay_kill (faults.1)."} {
+		if coverage := report.describeCoverage(); !strings.Contains(coverage, expected) {
+			t.Errorf("the coverage is %q, expected it to contain %q", coverage, expected)
+		}
+	}
+}
+
 func TestPageStartsWithTheBrokenPromiseAndThePlots(t *testing.T) {
 	host := makeHost(0, 1)
 	host.Check.Promises.Status = check.Result{Checked: 1, Violations: 1, Examples: []string{"<overstated>"}}
