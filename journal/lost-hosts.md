@@ -25,7 +25,7 @@ With synthetic events of the real shape, one of 694 hosts checks 204,774 updates
 
 ## Rehearsals
 
-`thousand-hosts` ran on 1,000 host processes at `af41cebd`, with 30 of them lost, in 527 s, with 18,877 threads and 30 GiB. It judged 92.5% of the pairs, and failed with the 38 false violations above. It has not been repeated since their fix.
+`thousand-hosts` ran on 1,000 host processes at `af41cebd`, with 30 of them lost, in 527 s, with 18,877 threads and 30 GiB. It judged 92.5% of the pairs, and failed with the 38 false violations above. At `3e3a848d` the same run passed, on 92.3%. That commit still had both rules for an early audit, and did not count what each left without a verdict. Online devices applied the slowest 1% of the updates over 5 minutes after their release, although the longest delay that the report attributes to a loss is 2m12s. I did not trace that; a device that idles on the frozen node would explain it.
 
 `vostok-surge` with 20,000 users on 60 relays and 126 host processes lost 7 hosts: the coordinator, three relays, one node of three and two more hosts with users, from the arrival to the check. At `673d5569`, with the default timers in real time, it failed with the two findings above; the checker reported the frozen device's message as a violation. At `d988784b` and time scale 3 it passed, on 83.0% of 1.4 million pairs.
 
