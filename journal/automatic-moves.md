@@ -58,3 +58,10 @@ The checker knew one kind of device without a relay: one that stays so to the en
 Since devices look for the record on their targets, that would only hide a failure of the search, and 310 fresh automatic seeds pass without it. It is removed.
 
 The demo failed at first, because the scheduler rounded every wait up to 5 seconds.
+
+## The second run with 5,000 users
+
+At 41364562 nobody sent a second set, but the run failed on 3 chat messages. Each offline sender wrote to the closed relay, and read the contact's update 0.1 s
+later, in a further `send`. We infer that the fetch before the first had reached its limit of 2 seconds, since the chat p99 was 3.8 s then. A `send` does not query
+earlier messages, so the resend came with the sender's next sync. That was in the audit, 10 to 19 seconds after the recipient's. Two changes are untried: a `send` that
+learns an address could query and resend, and the audit could run all senders before any recipient.
