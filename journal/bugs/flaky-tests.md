@@ -26,3 +26,6 @@ sibling's requests for uploads after the move. `TestWatchedWriteLeavesTheUploadT
 `TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing` timed out once, and the cause was in the relay. A message that arrived during a `SELECT` was reported
 as a second `EXISTS` in that response, after `UIDNEXT`. The core compares only `UIDNEXT` there, so it entered `IDLE` and got no further report. The response now
 reports no later message. `TestSelectReportsNoMessageBeyondItsNextUID` failed 9 of 10 runs without the fix.
+
+`TestLargestFileArrivesIntact` exceeded a wait of one minute under the race detector. It took 142 seconds beside the other tests of its process, and 42 in a process of
+its own on a loaded machine. CI now runs the tests with large files one at a time, with the race detector and the same limits.
