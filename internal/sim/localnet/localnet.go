@@ -264,6 +264,14 @@ func (n *Network) ListNodes(domain string) []*Node {
 	return slices.DeleteFunc(slices.Clone(n.nodes), func(candidate *Node) bool { return candidate.entry.Domain != domain })
 }
 
+// ListNodeNames returns the name of each node that runs on this host.
+func (n *Network) ListNodeNames() (names []string) {
+	for _, current := range n.nodes {
+		names = append(names, current.name)
+	}
+	return names
+}
+
 // NetworkFile returns the path of the network file for clients.
 func (n *Network) NetworkFile() string { return filepath.Join(n.options.Directory, NetworkFileName) }
 

@@ -22,6 +22,7 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/check"
+	"example.org/vostok/internal/sim/activity"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/timeline"
 )
@@ -214,8 +215,9 @@ type Host struct {
 	LostHosts []int `json:"lost_hosts,omitempty"`
 	// AutomaticMoves is nil without an automatic wave.
 	AutomaticMoves *AutomaticMoves `json:"automatic_moves,omitempty"`
-	// Timeline may be nil.
+	// Timeline and Activity may be nil.
 	Timeline *timeline.Timeline `json:"timeline,omitempty"`
+	Activity *activity.Log      `json:"activity,omitempty"`
 	// Errors lists what kept the host from running the scenario as written.
 	// Any entry makes the report fail.
 	Errors []string `json:"errors,omitempty"`

@@ -90,6 +90,7 @@ func (r *Report) buildMainTables() []table {
 			latencies.addRow(name, latency.Count, latency.P50, latency.P99, latency.Max)
 		}
 	}
+	addLatency("relay change", r.ChangeLatency)
 	addLatency("save to applied", r.SaveToApplied)
 	addLatency("release to applied", r.ReleaseToApplied)
 	addLatency("chat", r.ChatLatency)
@@ -117,7 +118,7 @@ func (r *Report) buildMainTables() []table {
 	costs.addRow("stored bytes per delivery", r.StoredBytesPerDelivery)
 	costs.addRow("peak memory of the largest relay", fmt.Sprintf("%d MiB", r.RelayPeakMemoryBytes>>20))
 	return slices.DeleteFunc([]table{
-		r.AutomaticMoves.buildTable(), latencies, costs, r.buildPhaseTable(slices.Sorted(maps.Keys(r.Operations))),
+		r.AutomaticMoves.buildTable(), latencies, costs, r.buildFinishTable(), r.buildLoadTable(), r.buildPhaseTable(slices.Sorted(maps.Keys(r.Operations))),
 	}, func(section table) bool { return len(section.Rows) == 0 })
 }
 

@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/sim/activity"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/timeline"
 )
@@ -69,6 +70,8 @@ type Report struct {
 	SaveToApplied    Latency `json:"save_to_applied_seconds"`
 	ReleaseToApplied Latency `json:"release_to_applied_seconds"`
 	ChatLatency      Latency `json:"chat_latency_seconds"`
+	// ChangeLatency is from a user's command until a relay has queued the announcement.
+	ChangeLatency Latency `json:"change_latency_seconds"`
 	// QuietChatLatency is from before the first wave, and PeakChatLatency from
 	// the time in which announcements are released.
 	QuietChatLatency Latency `json:"quiet_chat_latency_seconds"`
@@ -88,6 +91,8 @@ type Report struct {
 	AutomaticMoves *AutomaticMoves `json:"automatic_moves,omitempty"`
 
 	Timeline timeline.Timeline `json:"timeline"`
+	// HostPhases say when the hosts finished each phase, and what their machines did.
+	HostPhases []activity.Phase `json:"host_phases,omitempty"`
 
 	// RecipientOrder and ChunkMembership test uploads against the contacts' activity.
 	RecipientOrder  ShuffleTest `json:"recipient_order_test"`
@@ -158,6 +163,7 @@ func Merge(directories ...string) (*Report, error) {
 	report := &Report{Version: formatVersion, MissingHosts: []int{}}
 	total, userHostCount := check.NewSummary(), 0
 	seen, isLost, firedCounts, visited := map[int]bool{}, map[int]bool{}, map[int]int64{}, map[uint64]bool{}
+	var logs []*activity.Log
 	for _, directory := range directories {
 		err := visitHosts(directory, visited, func(host Host) error {
 			if len(seen) == 0 {
@@ -189,6 +195,9 @@ func Merge(directories ...string) (*Report, error) {
 			if host.Timeline != nil {
 				report.Timeline.Merge(host.Timeline)
 			}
+			if host.Activity != nil {
+				logs = append(logs, host.Activity)
+			}
 			for _, message := range host.Errors {
 				report.Errors = append(report.Errors, fmt.Sprintf("host %d: %s", host.Index, message))
 			}
@@ -215,6 +224,7 @@ func Merge(directories ...string) (*Report, error) {
 		}
 	}
 	total.Settle()
+	report.HostPhases = activity.Summarize(logs, hostPhaseNames)
 	if slices.Sort(report.ResumedHosts); len(report.ResumedHosts) > 0 {
 		report.Notes = append(report.Notes, fmt.Sprintf("%d hosts lost power and resumed. The CPU time, operations and bytes of their relays count only from then.", len(report.ResumedHosts)))
 	}
@@ -234,7 +244,7 @@ func (r *Report) setResults(total *check.Summary, reportedShare float64) {
 	r.RecipientOrder, r.ChunkMembership = summarizeShuffle(total.RecipientOrder), summarizeShuffle(total.ChunkMembership)
 	r.SaveToApplied = summarizeLatency(&total.SaveToApplied)
 	r.ReleaseToApplied = summarizeLatency(&total.ReleaseToApplied)
-	r.ChatLatency = summarizeLatency(&total.ChatLatency)
+	r.ChatLatency, r.ChangeLatency = summarizeLatency(&total.ChatLatency), summarizeLatency(&r.Timeline.Changes)
 	r.QuietChatLatency, r.PeakChatLatency = summarizeLatency(&r.Timeline.QuietChat), summarizeLatency(&r.Timeline.PeakChat)
 	r.SustainedDeliveriesPerSecond, r.RelayPeakCores = r.Timeline.ComputeSustainedRate(), r.Timeline.GetPeakRelayCores()
 	deliveries := float64(r.ContactDeliveries)

@@ -205,6 +205,9 @@ func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool
 				return false, err
 			}
 		}
+		if busy != nil {
+			r.extendSettleSpan()
+		}
 		if busy != nil && time.Now().After(deadline) {
 			state = stateTimedOut
 			r.result.Errors = append(r.result.Errors, fmt.Sprintf("the time for settling has passed, and a relay still reports %+v", *busy))

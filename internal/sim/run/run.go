@@ -22,6 +22,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/internal/sim/activity"
 	"example.org/vostok/internal/sim/fault"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
@@ -81,14 +82,15 @@ type runner struct {
 	options  Options
 	users    *population.Population
 	progress *progressTracker
+	activity *activity.Recorder
 
 	peers     *peer.Group
 	relays    *localnet.Network
 	faults    *fault.Injector
 	clock     *clock.Clock
 	processes []*host.Process
-	// start is the origin of the schedule, on clock.
-	start time.Time
+	// start is the origin of the schedule, on clock, and realStart the same in real time.
+	start, realStart time.Time
 	// result collects what goes into the report.
 	result report.Host
 	// lostRelays holds the domains of the relays on lost hosts.
@@ -222,18 +224,26 @@ func newRunner(settings *scenario.Scenario, directory string, options Options) *
 func (r *runner) execute(ctx context.Context) error {
 	r.progress.expected = host.ComputeExpectedCounts(r.users, r.settings.Partition)
 	defer r.progress.startReporting()()
+	r.activity = activity.Start()
+	defer r.activity.Stop()
 	r.progress.enterPhase(PhaseRelays)
 	if err := r.simulate(ctx); err != nil {
 		return err
 	}
 	r.result.FiredCounts = r.faults.ListFiredCounts()
 	r.progress.enterPhase(PhaseCheck)
+	checkStart := time.Now()
 	if err := errors.Join(r.checkHistory(ctx), r.judgeAutomaticMoves()); err != nil {
 		return err
 	}
 	counters, actual := r.result.Check.Counters, r.progress.getActual()
 	counters[report.CounterFailedChanges], counters[report.CounterSkippedMailboxes] = int64(actual.FailedChanges), int64(actual.SkippedMailboxes)
-	return r.result.Timeline.AddHistory(r.settings.GetHistoryDirectory(), r.getPeriods())
+	if err := r.result.Timeline.AddHistory(r.settings.GetHistoryDirectory(), r.getPeriods()); err != nil {
+		return err
+	}
+	r.activity.AddSpan(report.PhaseCheck, checkStart, time.Now(), 0)
+	r.finishActivityLog()
+	return nil
 }
 
 // simulate runs the phases that need the relays.
@@ -264,6 +274,8 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	if err := r.startRelays(ctx); err != nil {
 		return err
 	}
+	r.activity.SetRelayCPUSource(r.readRelayCPUTime)
+	defer r.activity.SetRelayCPUSource(nil)
 	r.progress.enterPhase(PhaseProfiles)
 	if err := r.startProcesses(); err != nil {
 		return err
@@ -271,6 +283,7 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	if err := r.callProcesses(ctx, (*host.Process).Seed); err != nil {
 		return err
 	}
+	r.activity.AddSpan(report.PhaseSetup, r.progress.started, time.Now(), r.progress.getActual().Profiles)
 	if r.options.IsResumed {
 		err = r.rejoinRun(ctx, saved)
 	} else {
@@ -279,6 +292,7 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	r.realStart = time.Now().Add(r.clock.ToRealDuration(r.start.Sub(r.clock.Now())))
 	stopCheckpoints := r.startCheckpoints(ctx, seed)
 	if err := errors.Join(r.runWindow(ctx), stopCheckpoints()); err != nil {
 		return err
@@ -291,7 +305,13 @@ func (r *runner) simulate(ctx context.Context) (err error) {
 	r.progress.enterPhase(PhaseAudit)
 	// The relays run until the other hosts have audited their mailboxes here.
 	before, beforeErr := r.startPhase(ctx, report.PhaseAudit)
-	err = r.runBesidePeers(ctx, func() error { return r.recordFailure(ctx, "audit", r.audit(ctx, (*host.Process).Audit)) })
+	err = r.runBesidePeers(ctx, func() error {
+		err := r.audit(ctx, (*host.Process).Audit)
+		if !r.result.HasOnlyRelays {
+			r.activity.AddSpan(report.PhaseAudit, before.at, time.Now(), r.progress.getActual().AuditedUsers)
+		}
+		return r.recordFailure(ctx, "audit", err)
+	})
 	if err == nil && r.settings.Scenario.Audit.FinalPhase.Duration > 0 {
 		err = r.runFinalPhase(ctx)
 	}

@@ -67,6 +67,7 @@ func (r *runner) runWindow(ctx context.Context) error {
 			return err
 		}
 		r.progress.enterPhase(PhaseSettle)
+		r.extendSettleSpan()
 		return r.tolerateFailure(ctx, "finish the schedule", err)
 	})
 	if err != nil {
@@ -81,6 +82,9 @@ func (r *runner) runWindow(ctx context.Context) error {
 	finishContext, cancel := context.WithDeadline(ctx, r.limitDeadline(time.Now(), time.Now().Add(finishTimeout)))
 	defer cancel()
 	err = r.runBesidePeers(ctx, func() error {
+		if !r.result.HasOnlyRelays {
+			defer r.extendSettleSpan()
+		}
 		return r.recordFailure(ctx, "finish the online devices", r.callProcesses(finishContext, (*host.Process).Finish))
 	})
 	if err != nil {

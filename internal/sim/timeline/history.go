@@ -21,7 +21,7 @@ type Periods struct {
 
 // AddHistory adds the events in the history directory of one host.
 func (t *Timeline) AddHistory(directory string, periods Periods) error {
-	arrivals := map[[2]uint32]time.Duration{}
+	arrivals, firstChanges := map[[2]uint32]time.Duration{}, map[uint32]time.Duration{}
 	err := history.ReadDirectory(directory, func(event history.Event) {
 		switch event.Kind {
 		case history.UpdateFetched:
@@ -31,6 +31,9 @@ func (t *Timeline) AddHistory(directory string, periods Periods) error {
 			}
 		case history.ChangeSaved:
 			t.LastChange = max(t.LastChange, event.At)
+		case history.ChangeQueued:
+			t.Changes.AddInterval(t.RemoveJumps(event.Reference), t.RemoveJumps(event.At))
+			firstChanges[event.User] = min(cmp.Or(firstChanges[event.User], event.At), event.At)
 		case history.ChatStored:
 			if periods.IsOnline(int(event.User)) && event.Peer != event.User {
 				t.addChat(event.Reference, event.At, periods)
@@ -43,7 +46,12 @@ func (t *Timeline) AddHistory(directory string, periods Periods) error {
 	})
 	for _, arrival := range arrivals {
 		t.ContactsReached.Add(t.FindIndex(arrival), 1)
+		t.Work.LastUpdate = max(t.Work.LastUpdate, arrival)
 	}
+	for _, queuedAt := range firstChanges {
+		t.Work.LastArrival = max(t.Work.LastArrival, queuedAt)
+	}
+	t.Work.MoverCount, t.Work.UpdateCount = len(firstChanges), len(arrivals)
 	return err
 }
 

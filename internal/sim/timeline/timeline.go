@@ -42,12 +42,24 @@ type Timeline struct {
 	// while announcements are released.
 	QuietChat check.Histogram `json:"quiet_chat"`
 	PeakChat  check.Histogram `json:"peak_chat"`
+	// Changes holds the times from a user's command until a relay had queued the announcement.
+	Changes check.Histogram `json:"changes"`
+	Work    Work            `json:"work"`
 	// RecordReads counts the reads of all record stores. LastChange is when the last change of a list was saved.
 	RecordReads Series        `json:"record_reads,omitempty"`
 	LastChange  time.Duration `json:"last_change_nanoseconds,omitempty"`
 	// Relays are the relay processes with the highest peak of CPU use.
 	Relays []Relay `json:"relays"`
 	Faults []Fault `json:"faults"`
+}
+
+// Work counts the movers and the contacts reached, and has the time of the last of each.
+type Work struct {
+	MoverCount  int `json:"mover_count"`
+	UpdateCount int `json:"update_count"`
+	// LastArrival is when the last mover's first change was queued.
+	LastArrival time.Duration `json:"last_arrival_nanoseconds"`
+	LastUpdate  time.Duration `json:"last_update_nanoseconds"`
 }
 
 // Jump is a step of the calendar. Start includes the earlier jumps.
@@ -170,6 +182,11 @@ func (t *Timeline) Merge(other *Timeline) {
 	t.LastChange = max(t.LastChange, other.LastChange)
 	t.QuietChat.Merge(other.QuietChat)
 	t.PeakChat.Merge(other.PeakChat)
+	t.Changes.Merge(other.Changes)
+	t.Work = Work{
+		t.Work.MoverCount + other.Work.MoverCount, t.Work.UpdateCount + other.Work.UpdateCount,
+		max(t.Work.LastArrival, other.Work.LastArrival), max(t.Work.LastUpdate, other.Work.LastUpdate),
+	}
 	t.AddRelays(other.Relays...)
 	t.AddFaults(other.Faults...)
 }
