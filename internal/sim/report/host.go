@@ -168,6 +168,14 @@ func (u *Usage) addPhase(other Phase) {
 	})
 }
 
+// getAuditCPUSeconds returns the relays' CPU time in PhaseAudit, which RelayCPUSeconds excludes.
+func (u *Usage) getAuditCPUSeconds() float64 {
+	if index := slices.IndexFunc(u.Phases, func(phase Phase) bool { return phase.Name == PhaseAudit }); index >= 0 {
+		return u.Phases[index].RelayCPUSeconds
+	}
+	return 0
+}
+
 // NodeUsage is what one relay process consumed in the measured window.
 type NodeUsage struct {
 	Name string `json:"name"`

@@ -113,6 +113,8 @@ func (r *Report) buildMainTables() []table {
 	costs.addRow("record reads per second", r.RecordReads)
 	costs.addRow("relay CPU", fmt.Sprintf("%.1f s", r.RelayCPUSeconds))
 	costs.addRow("deliveries per relay CPU-second", r.DeliveriesPerRelayCPUSecond)
+	costs.addRow("the same, with the audit's fetch", r.DeliveriesPerRelayCPUSecondWithFetch)
+	costs.addRow("former mailboxes that the audit skipped", r.Counters[CounterSkippedMailboxes])
 	costs.addRow("federation bytes per delivery", r.FederationBytesPerDelivery)
 	costs.addRow("stored bytes per delivery", r.StoredBytesPerDelivery)
 	costs.addRow("peak memory of the largest relay", fmt.Sprintf("%d MiB", r.RelayPeakMemoryBytes>>20))

@@ -61,6 +61,8 @@ type Report struct {
 	DeliveriesPerSecond         float64 `json:"deliveries_per_second"`
 	FederationBytesPerDelivery  float64 `json:"federation_bytes_per_delivery"`
 	StoredBytesPerDelivery      float64 `json:"stored_bytes_per_delivery"`
+	// DeliveriesPerRelayCPUSecondWithFetch also counts the relays' CPU time in PhaseAudit.
+	DeliveriesPerRelayCPUSecondWithFetch float64 `json:"deliveries_per_relay_cpu_second_with_fetch"`
 	// SustainedDeliveriesPerSecond leaves out the first and the last tenth of the deliveries.
 	SustainedDeliveriesPerSecond float64 `json:"sustained_deliveries_per_second"`
 	// RelayPeakCores is the highest CPU use of one relay process in one interval of Timeline.
@@ -239,6 +241,7 @@ func (r *Report) setResults(total *check.Summary, reportedShare float64) {
 	r.SustainedDeliveriesPerSecond, r.RelayPeakCores = r.Timeline.ComputeSustainedRate(), r.Timeline.GetPeakRelayCores()
 	deliveries := float64(r.ContactDeliveries)
 	r.DeliveriesPerRelayCPUSecond = computeRatio(deliveries, r.RelayCPUSeconds)
+	r.DeliveriesPerRelayCPUSecondWithFetch = computeRatio(deliveries, r.RelayCPUSeconds+r.getAuditCPUSeconds())
 	r.DeliveriesPerSecond = computeRatio(deliveries, r.WindowSeconds)
 	r.FederationBytesPerDelivery = computeRatio(float64(r.FederationBytes), deliveries)
 	r.StoredBytesPerDelivery = computeRatio(float64(r.RelayStoredBytes), deliveries)

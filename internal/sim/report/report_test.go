@@ -22,7 +22,7 @@ func makeHost(index, hostCount int) Host {
 	summary.FaultsFired["kill"] = 1
 	return Host{
 		Run: Run{Scenario: "<flood>", Seed: 1, HostCount: hostCount, TimeScale: 1}, Index: index, Check: summary,
-		Usage: Usage{WindowSeconds: 10, RelayCPUSeconds: 2, FederationBytes: 5000},
+		Usage: Usage{WindowSeconds: 10, RelayCPUSeconds: 2, FederationBytes: 5000, Phases: []Phase{{Name: PhaseRelease, RelayCPUSeconds: 2}, {Name: PhaseAudit, RelayCPUSeconds: 3}}},
 	}
 }
 
@@ -65,7 +65,8 @@ func TestReportHasTheDocumentedFields(t *testing.T) {
 	for path, expected := range map[string]any{
 		"passed": true, "contact_deliveries": 2000.0, "relay_cpu_seconds": 4.0, "federation_bytes": 10000.0,
 		"deliveries_per_relay_cpu_second": 500.0, "deliveries_per_second": 200.0, "faults_fired.kill": 2.0,
-		"promises.reach.checked": 2000.0, "promises.no_regression.violations": 0.0, "promises.drain.violations": 0.0,
+		"deliveries_per_relay_cpu_second_with_fetch": 200.0,
+		"promises.reach.checked":                     2000.0, "promises.no_regression.violations": 0.0, "promises.drain.violations": 0.0,
 		"promises.budget.violations": 0.0, "promises.privacy.checked": 0.0,
 		"save_to_applied_seconds.p50": 0.0, "release_to_applied_seconds.p99": 0.0, "chat_latency_seconds.max": 0.0,
 	} {
