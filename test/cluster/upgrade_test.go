@@ -30,6 +30,7 @@ var releases = []release{
 	{"7266670", "VOSTOK_PREVIOUS_BINARY", "testdata/previous-release.zip"},
 	{"dcdf494", "VOSTOK_DCDF494_BINARY", "testdata/release-dcdf494.zip"},
 	{"8252bf8", "VOSTOK_8252BF8_BINARY", "testdata/release-8252bf8.zip"},
+	{"e8142287", "VOSTOK_E8142287_BINARY", "testdata/release-e8142287.zip"},
 }
 
 func runForEachRelease(t *testing.T, test func(*testing.T, release)) {

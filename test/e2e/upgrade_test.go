@@ -30,7 +30,12 @@ type release struct {
 	variable string
 }
 
-var releases = []release{{"7266670", "VOSTOK_PREVIOUS_BINARY"}, {"dcdf494", "VOSTOK_DCDF494_BINARY"}, {"8252bf8", "VOSTOK_8252BF8_BINARY"}}
+var releases = []release{
+	{"7266670", "VOSTOK_PREVIOUS_BINARY"},
+	{"dcdf494", "VOSTOK_DCDF494_BINARY"},
+	{"8252bf8", "VOSTOK_8252BF8_BINARY"},
+	{"e8142287", "VOSTOK_E8142287_BINARY"},
+}
 
 // hasBackupsAndDeletions reports whether the client has backup, message delete and contact delete.
 func (r release) hasBackupsAndDeletions() bool { return r != releases[0] }
