@@ -20,7 +20,7 @@ import (
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/relay/holder"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -227,16 +227,16 @@ type seededContact struct {
 // seedContacts creates count accounts, spread over the first relayCount relays.
 func (f *moveFixture) seedContacts(count, relayCount int) []seededContact {
 	contacts := make([]seededContact, count)
-	accounts := make([][]server.Credentials, relayCount)
+	accounts := make([][]relay.Credentials, relayCount)
 	for index := range contacts {
 		owner := address.Address(fmt.Sprintf("user%05d@%s", index, f.Domain(index%relayCount)))
 		login := api.Credentials{Address: owner, Password: "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"}
 		contacts[index] = seededContact{User: certtest.NewUser(f.t, owner), login: login}
-		accounts[index%relayCount] = append(accounts[index%relayCount], server.Credentials{Address: owner.String(), Password: login.Password})
+		accounts[index%relayCount] = append(accounts[index%relayCount], relay.Credentials{Address: owner.String(), Password: login.Password})
 	}
 	for index := range relayCount {
 		f.Stop(index)
-		f.requireSuccess(server.Seed(f.t.Context(), f.Config(index), slices.Values(accounts[index])))
+		f.requireSuccess(relay.Seed(f.t.Context(), f.Config(index), slices.Values(accounts[index])))
 		f.Restart(index)
 	}
 	return contacts

@@ -29,7 +29,7 @@ Compared by counting operations, except where a figure is given.
 
 ## How long work may wait
 
-`go test ./internal/relay/server -run xxx -bench Mesh -benchtime 1x` with `GOMAXPROCS=4`: 40 relays in
+`go test ./relay -run xxx -bench Mesh -benchtime 1x` with `GOMAXPROCS=4`: 40 relays in
 one process, with real TLS and disks, and on each link the rate between two small relays of the surge.
 One run each, on a machine with a load of over 100, so trust the counts more than the CPU time. A second run of
 the fourth row gave 94 µs. The CPU time includes 40 idle relays, and is not comparable with the surge's.

@@ -25,7 +25,7 @@ been down for under 90 s is queued with the others, and its updates stay in memo
 
 ## How long updates may wait
 
-`BenchmarkMesh` in `internal/relay/server` has 40 relays, with the surge's rate on each link between small relays.
+`BenchmarkMesh` in `relay` has 40 relays, with the surge's rate on each link between small relays.
 
 | Releases every | `batch_delay` | CPU µs per delivery | Batches per 1,000 | Fsyncs per 1,000 |
 |---|---|---|---|---|

@@ -26,4 +26,4 @@ up and left after the backup never logs in, and their mail was deferred until it
 90 MB on each of three witnesses, whose quota is 2 GiB. A restore reads three records per account. For 30 days after it, a sign-up with a chosen name waits for the witnesses, up to 5 s.
 
 **Tests.** `relaytest` turns the copies off, because its tests of restores check what a device repairs, and would race with the recovery.
-The tests in `internal/relay/server/witness_copies_test.go` turn them on. The simulator and all tests of real processes have them.
+The tests in `relay/witness_copies_test.go` turn them on. The simulator and all tests of real processes have them.

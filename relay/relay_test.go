@@ -12,13 +12,6 @@ import (
 	"example.org/vostok/relay"
 )
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestRelayIsCreatedBackedUpAndRestoredThroughThePublicAPI(t *testing.T) {
 	const domain, anyPort = "relay.test", "127.0.0.1:0"
 	directory, restoredDirectory := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "restored")

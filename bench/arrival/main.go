@@ -24,7 +24,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 var (
@@ -55,14 +55,14 @@ func run(ctx context.Context) error {
 	}
 	nodes, err := filepath.Glob(filepath.Join(*directory, "relay*"))
 	for _, node := range nodes {
-		err = errors.Join(err, server.StartCPUProfile(ctx, node))
+		err = errors.Join(err, relay.StartCPUProfile(ctx, node))
 	}
 	if err != nil {
 		return err
 	}
 	err = runMoves(ctx, relays, logins)
 	for _, node := range nodes {
-		content, stopErr := server.StopCPUProfile(ctx, node)
+		content, stopErr := relay.StopCPUProfile(ctx, node)
 		err = errors.Join(err, stopErr, os.WriteFile(filepath.Join(*profileDirectory, filepath.Base(node)+".pprof"), content, 0o600))
 	}
 	return err

@@ -17,8 +17,8 @@ import (
 
 	"example.org/vostok/internal/governor"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/machine"
+	"example.org/vostok/relay"
 )
 
 // relayCommands holds the flags that all relay subcommands share.
@@ -49,7 +49,7 @@ func (c *relayCommands) loadNetwork() (*network.Network, error) {
 }
 
 // loadOptions returns the options that connect a relay to the network of --network.
-func (c *relayCommands) loadOptions() (options server.Options, err error) {
+func (c *relayCommands) loadOptions() (options relay.Options, err error) {
 	if options.Network, err = c.loadNetwork(); options.Network != nil {
 		options.DialNode = options.Network.DialNode
 	}
@@ -58,10 +58,10 @@ func (c *relayCommands) loadOptions() (options server.Options, err error) {
 
 // addStartHint says how to start the relay if err means that it is not running.
 func (c *relayCommands) addStartHint(err error) error {
-	if !errors.Is(err, server.ErrNotRunning) {
+	if !errors.Is(err, relay.ErrNotRunning) {
 		return err
 	}
-	if _, statErr := os.Stat(filepath.Join(c.directory, server.ConfigFileName)); errors.Is(statErr, os.ErrNotExist) {
+	if _, statErr := os.Stat(filepath.Join(c.directory, relay.ConfigFileName)); errors.Is(statErr, os.ErrNotExist) {
 		return addHint(fmt.Errorf("no relay in %s", c.directory), "name the relay's directory with --dir DIR")
 	}
 	return addHint(err, "start it with 'vostok relay run --dir %s'", c.directory)
@@ -76,10 +76,10 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 		Example: "  vostok relay run --dir /var/lib/vostok",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := server.ResumeMinimization(c.directory); err != nil {
+			if err := relay.ResumeMinimization(c.directory); err != nil {
 				return err
 			}
-			config, err := server.LoadConfig(c.directory)
+			config, err := relay.LoadConfig(c.directory)
 			if err != nil {
 				return err
 			}
@@ -111,7 +111,7 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 					return err
 				}
 				options.Minimization.LastError = c.minimizeAfterRun(command.Context(), options.Logger)
-				if config, err = server.LoadConfig(c.directory); err != nil || command.Context().Err() != nil {
+				if config, err = relay.LoadConfig(c.directory); err != nil || command.Context().Err() != nil {
 					return err
 				}
 			}
@@ -125,8 +125,8 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 }
 
 // serveRelay runs the relay until it stops or ctx ends, or, with an automatic minimization, until its shutdown is complete.
-func (c *relayCommands) serveRelay(ctx context.Context, config server.Config, options server.Options, reloads <-chan os.Signal) (isMinimizable bool, _ error) {
-	running, err := server.Start(ctx, config, options)
+func (c *relayCommands) serveRelay(ctx context.Context, config relay.Config, options relay.Options, reloads <-chan os.Signal) (isMinimizable bool, _ error) {
+	running, err := relay.Start(ctx, config, options)
 	if err != nil {
 		return false, err
 	}
@@ -165,7 +165,7 @@ func attachSimulatedDisk(ctx context.Context, relays *network.Network) (vfs.FS, 
 	return simulated.NewFS(), err
 }
 
-func (c *relayCommands) printListeners(domain string, running *server.Server) error {
+func (c *relayCommands) printListeners(domain string, running *relay.Server) error {
 	result := map[string]string{"domain": domain}
 	for _, service := range network.Services() {
 		result[service.String()] = running.Addr(service).String()
@@ -192,7 +192,7 @@ func (c *relayCommands) newStatusCommand() *cobra.Command {
 		Example: "  vostok relay status --dir /var/lib/vostok",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := server.GetFullStatus(command.Context(), c.directory)
+			status, err := relay.GetFullStatus(command.Context(), c.directory)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -204,7 +204,7 @@ func (c *relayCommands) newStatusCommand() *cobra.Command {
 // maxPrintedDestinations limits the text output. --json has all that the relay reports.
 const maxPrintedDestinations = 20
 
-func printRelayStatus(w io.Writer, status server.Status) {
+func printRelayStatus(w io.Writer, status relay.Status) {
 	for _, problem := range status.Problems {
 		fmt.Fprintln(w, "Problem:", problem)
 	}

@@ -11,30 +11,30 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/bytesize"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/terminal"
+	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newAccountCommand() *cobra.Command {
 	return newParentCommand("account", "List, inspect, create, suspend, ban or delete the accounts of a running relay",
 		c.newAccountListCommand(),
-		c.newAccountActionCommand(server.AccountShow, "Show what an account uses, and its drain"),
-		c.newAccountActionCommand(server.AccountCreate, "Create an account with a generated password, even if sign-ups are closed"),
-		c.newAccountActionCommand(server.AccountSuspend, "Refuse an account's logins and submissions; its mail still arrives"),
-		c.newAccountActionCommand(server.AccountBan, "Refuse an account's logins and incoming mail, and end its drain; its stored mail stays"),
-		c.newAccountActionCommand(server.AccountResume, "Undo suspend or ban"),
-		c.newAccountActionCommand(server.AccountDelete, "Erase an account and its mail; nobody gets its address again"))
+		c.newAccountActionCommand(relay.AccountShow, "Show what an account uses, and its drain"),
+		c.newAccountActionCommand(relay.AccountCreate, "Create an account with a generated password, even if sign-ups are closed"),
+		c.newAccountActionCommand(relay.AccountSuspend, "Refuse an account's logins and submissions; its mail still arrives"),
+		c.newAccountActionCommand(relay.AccountBan, "Refuse an account's logins and incoming mail, and end its drain; its stored mail stays"),
+		c.newAccountActionCommand(relay.AccountResume, "Undo suspend or ban"),
+		c.newAccountActionCommand(relay.AccountDelete, "Erase an account and its mail; nobody gets its address again"))
 }
 
 func (c *relayCommands) newAccountListCommand() *cobra.Command {
-	var query server.AccountQuery
+	var query relay.AccountQuery
 	command := &cobra.Command{
 		Use:     "list",
 		Short:   "List the accounts that use the most",
 		Example: "  vostok relay account list --state dormant --sort unfetched\n  vostok relay account list --problems",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			list, err := server.ListAccounts(command.Context(), c.directory, query)
+			list, err := relay.ListAccounts(command.Context(), c.directory, query)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -42,13 +42,13 @@ func (c *relayCommands) newAccountListCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&query.SortBy, "sort", "bytes", "`KEY` to sort by, greatest first: bytes, messages, unfetched or last-login")
-	command.Flags().StringVar(&query.State, "state", "", "only the accounts in `STATE`: "+strings.Join(server.AccountStates(), ", "))
+	command.Flags().StringVar(&query.State, "state", "", "only the accounts in `STATE`: "+strings.Join(relay.AccountStates(), ", "))
 	command.Flags().BoolVar(&query.HasProblem, "problems", false, "only full mailboxes and failing forwards")
 	command.Flags().IntVar(&query.Limit, "limit", 20, "list at most `N` accounts")
 	return command
 }
 
-func printAccountList(w io.Writer, list server.AccountList) {
+func printAccountList(w io.Writer, list relay.AccountList) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "ADDRESS\tSTATE\tSIZE\tMESSAGES\tUNFETCHED\tLAST LOGIN\tPROBLEM")
 	for _, info := range list.Accounts {
@@ -59,7 +59,7 @@ func printAccountList(w io.Writer, list server.AccountList) {
 	fmt.Fprintf(w, "Listed %d of %d accounts.\n", len(list.Accounts), list.MatchCount)
 }
 
-func formatLastLogin(info server.AccountInfo) string {
+func formatLastLogin(info relay.AccountInfo) string {
 	if info.IsConnected {
 		return "connected"
 	}
@@ -69,7 +69,7 @@ func formatLastLogin(info server.AccountInfo) string {
 	return info.LastLogin.Format(time.DateOnly)
 }
 
-func formatAccountProblem(info server.AccountInfo) string {
+func formatAccountProblem(info relay.AccountInfo) string {
 	var problems []string
 	if info.IsFull {
 		problems = append(problems, "the mailbox is full")
@@ -80,7 +80,7 @@ func formatAccountProblem(info server.AccountInfo) string {
 	return strings.Join(problems, "; ")
 }
 
-func (c *relayCommands) newAccountActionCommand(action server.AccountAction, description string) *cobra.Command {
+func (c *relayCommands) newAccountActionCommand(action relay.AccountAction, description string) *cobra.Command {
 	isConfirmed := true
 	command := &cobra.Command{
 		Use:   string(action) + " ADDRESS",
@@ -90,20 +90,20 @@ func (c *relayCommands) newAccountActionCommand(action server.AccountAction, des
 			if !isConfirmed {
 				return addHint(errors.New("deleting an account cannot be undone"), "add --yes, or use 'vostok relay account ban', which keeps the mail")
 			}
-			info, err := server.ManageAccount(command.Context(), c.directory, server.AccountRequest{Action: action, Address: arguments[0]})
+			info, err := relay.ManageAccount(command.Context(), c.directory, relay.AccountRequest{Action: action, Address: arguments[0]})
 			if err != nil {
 				return c.addStartHint(err)
 			}
 			return c.app.printResult(info, func(w io.Writer) { printAccount(w, info) })
 		},
 	}
-	if action == server.AccountDelete {
+	if action == relay.AccountDelete {
 		command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm the deletion")
 	}
 	return command
 }
 
-func printAccount(w io.Writer, info server.AccountInfo) {
+func printAccount(w io.Writer, info relay.AccountInfo) {
 	printField := func(label, format string, arguments ...any) {
 		fmt.Fprintf(w, "%-12s"+format+"\n", append([]any{label + ":"}, arguments...)...)
 	}

@@ -13,8 +13,8 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/bytesize"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/terminal"
+	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newBackupCommand() *cobra.Command {
@@ -30,15 +30,15 @@ func (c *relayCommands) newBackupCommand() *cobra.Command {
 			if err := atomicfile.RemovePartialFiles(arguments[0], isBackup); err != nil {
 				return err
 			}
-			var summary server.BackupSummary
+			var summary relay.BackupSummary
 			err := atomicfile.WriteStream(arguments[0], 0o600, func(output io.Writer) (err error) {
-				summary, err = server.Backup(command.Context(), c.directory, output)
+				summary, err = relay.Backup(command.Context(), c.directory, output)
 				return err
 			})
 			if err != nil {
 				return err
 			}
-			if err := server.RecordBackup(c.directory); err != nil {
+			if err := relay.RecordBackup(c.directory); err != nil {
 				return fmt.Errorf("the backup is complete, but its time was not recorded: %w", err)
 			}
 			return c.app.printResult(summary, func(w io.Writer) {
@@ -53,7 +53,7 @@ func (c *relayCommands) newBackupCommand() *cobra.Command {
 // first entry is the configuration file.
 func isBackup(content io.Reader) bool {
 	header, err := tar.NewReader(content).Next()
-	return err == nil && header.Name == server.ConfigFileName
+	return err == nil && header.Name == relay.ConfigFileName
 }
 
 func (c *relayCommands) newRestoreCommand() *cobra.Command {
@@ -70,7 +70,7 @@ func (c *relayCommands) newRestoreCommand() *cobra.Command {
 				return err
 			}
 			defer input.Close() //nolint:errcheck // Nothing was written.
-			directory, historyDirectories := c.directory, append([]string{filepath.Dir(arguments[0])}, server.ListHistoryDirectories(c.directory)...)
+			directory, historyDirectories := c.directory, append([]string{filepath.Dir(arguments[0])}, relay.ListHistoryDirectories(c.directory)...)
 			if verifyOnly {
 				historyDirectories = nil
 				if directory, err = os.MkdirTemp("", "vostok-restore"); err != nil {
@@ -78,7 +78,7 @@ func (c *relayCommands) newRestoreCommand() *cobra.Command {
 				}
 				defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 			}
-			summary, err := server.Restore(command.Context(), directory, input, historyDirectories...)
+			summary, err := relay.Restore(command.Context(), directory, input, historyDirectories...)
 			if err != nil {
 				return err
 			}

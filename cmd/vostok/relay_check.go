@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newCheckCommand() *cobra.Command {
@@ -18,7 +18,7 @@ func (c *relayCommands) newCheckCommand() *cobra.Command {
 		Example: "  vostok relay check --dir /var/lib/vostok",
 		Args:    requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			config, err := server.LoadConfig(c.directory)
+			config, err := relay.LoadConfig(c.directory)
 			if err != nil {
 				return err
 			}
@@ -26,13 +26,13 @@ func (c *relayCommands) newCheckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			findings := server.Check(command.Context(), config, relays)
+			findings := relay.Check(command.Context(), config, relays)
 			err = c.app.printResult(findings, func(w io.Writer) {
 				for _, finding := range findings {
 					fmt.Fprintf(w, "%-8s %-11s %s\n", finding.Severity, finding.Check, finding.Message)
 				}
 			})
-			if err == nil && slices.ContainsFunc(findings, func(finding server.Finding) bool { return finding.Severity == server.SeverityError }) {
+			if err == nil && slices.ContainsFunc(findings, func(finding relay.Finding) bool { return finding.Severity == relay.SeverityError }) {
 				return errors.New("some checks failed")
 			}
 			return err
@@ -47,7 +47,7 @@ func (c *relayCommands) newDNSCommand() *cobra.Command {
 		Example: "  vostok relay dns --dir /var/lib/vostok",
 		Args:    requireArguments(),
 		RunE: func(*cobra.Command, []string) error {
-			config, err := server.LoadConfig(c.directory)
+			config, err := relay.LoadConfig(c.directory)
 			if err != nil {
 				return err
 			}
@@ -60,7 +60,7 @@ func (c *relayCommands) newDNSCommand() *cobra.Command {
 	}
 }
 
-func printDNSRecords(w io.Writer, records []server.DNSRecord) {
+func printDNSRecords(w io.Writer, records []relay.DNSRecord) {
 	for _, record := range records {
 		fmt.Fprintln(w, record)
 	}

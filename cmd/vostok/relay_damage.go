@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newAcceptDamageCommand() *cobra.Command {
@@ -17,7 +17,7 @@ func (c *relayCommands) newAcceptDamageCommand() *cobra.Command {
 backed up and takes sign-ups again. Users get a notice instead of each damaged message.`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			accepted, err := server.AcceptDamage(command.Context(), c.directory)
+			accepted, err := relay.AcceptDamage(command.Context(), c.directory)
 			if err != nil {
 				return c.addStartHint(err)
 			}

@@ -8,33 +8,33 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/terminal"
+	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newDomainCommand() *cobra.Command {
 	return newParentCommand("domain", "List, block or purge the other domains that a running relay exchanges mail with",
-		c.newDomainActionCommand(server.DomainList, "List the domains that have queued mail or are blocked"),
-		c.newDomainActionCommand(server.DomainBlock, "Refuse all mail to and from a domain and those below it, including what is queued"),
-		c.newDomainActionCommand(server.DomainUnblock, "Undo block"),
-		c.newDomainActionCommand(server.DomainPurge, "Refuse the mail that is queued for a domain, and tell its senders"))
+		c.newDomainActionCommand(relay.DomainList, "List the domains that have queued mail or are blocked"),
+		c.newDomainActionCommand(relay.DomainBlock, "Refuse all mail to and from a domain and those below it, including what is queued"),
+		c.newDomainActionCommand(relay.DomainUnblock, "Undo block"),
+		c.newDomainActionCommand(relay.DomainPurge, "Refuse the mail that is queued for a domain, and tell its senders"))
 }
 
-func (c *relayCommands) newDomainActionCommand(action server.DomainAction, description string) *cobra.Command {
+func (c *relayCommands) newDomainActionCommand(action relay.DomainAction, description string) *cobra.Command {
 	isConfirmed := true
 	command := &cobra.Command{
 		Use:   string(action) + " DOMAIN",
 		Short: description,
 		Args:  requireArguments("DOMAIN"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			request := server.DomainRequest{Action: action}
+			request := relay.DomainRequest{Action: action}
 			if len(arguments) > 0 {
 				request.Domain = arguments[0]
 			}
 			if !isConfirmed {
 				return addHint(errors.New("the mail that is queued for the domain would be refused, which cannot be undone"), "add --yes")
 			}
-			report, err := server.ManageDomain(command.Context(), c.directory, request)
+			report, err := relay.ManageDomain(command.Context(), c.directory, request)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -42,21 +42,21 @@ func (c *relayCommands) newDomainActionCommand(action server.DomainAction, descr
 		},
 	}
 	switch action {
-	case server.DomainList:
+	case relay.DomainList:
 		command.Use, command.Args = string(action), requireArguments()
-	case server.DomainBlock, server.DomainPurge:
+	case relay.DomainBlock, relay.DomainPurge:
 		command.Flags().BoolVar(&isConfirmed, "yes", false, "confirm that the queued mail is refused")
 	}
 	return command
 }
 
-func printDomainReport(w io.Writer, request server.DomainRequest, report server.DomainReport) {
+func printDomainReport(w io.Writer, request relay.DomainRequest, report relay.DomainReport) {
 	switch request.Action {
-	case server.DomainBlock:
+	case relay.DomainBlock:
 		fmt.Fprintf(w, "Blocked %s.\n", request.Domain)
-	case server.DomainUnblock:
+	case relay.DomainUnblock:
 		fmt.Fprintf(w, "%s is not blocked.\n", request.Domain)
-	case server.DomainPurge:
+	case relay.DomainPurge:
 		fmt.Fprintf(w, "Purged deliveries to %s: %d\n", request.Domain, report.PurgedDeliveries)
 	default:
 		if len(report.Queues)+len(report.Blocked) == 0 {

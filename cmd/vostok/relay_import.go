@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/bytesize"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/terminal"
+	"example.org/vostok/relay"
 )
 
 const (
@@ -19,7 +19,7 @@ const (
 )
 
 func (c *relayCommands) newImportCommand() *cobra.Command {
-	var options server.ImportOptions
+	var options relay.ImportOptions
 	command := &cobra.Command{
 		Use:   "import MAILBOXES_DIRECTORY",
 		Short: "Take over the accounts, mail, push tokens and DKIM key of a stock chatmail relay",
@@ -41,7 +41,7 @@ relay, to copy the last changes.`,
 					fmt.Fprintf(command.ErrOrStderr(), "Imported %d of %d mailboxes.\n", doneCount, totalCount)
 				}
 			}
-			summary, err := server.Import(command.Context(), c.directory, options)
+			summary, err := relay.Import(command.Context(), c.directory, options)
 			if err == nil {
 				err = c.app.printResult(summary, func(w io.Writer) { printImportSummary(w, summary) })
 			}
@@ -60,7 +60,7 @@ relay, to copy the last changes.`,
 
 // warnOfCAARecords runs at each import, the first of which precedes the stop of the stock relay.
 func (c *relayCommands) warnOfCAARecords(command *cobra.Command) {
-	config, err := server.LoadConfig(c.directory)
+	config, err := relay.LoadConfig(c.directory)
 	if err == nil {
 		err = config.CheckCAA(command.Context())
 	}
@@ -70,7 +70,7 @@ func (c *relayCommands) warnOfCAARecords(command *cobra.Command) {
 	}
 }
 
-func printImportSummary(w io.Writer, summary server.ImportSummary) {
+func printImportSummary(w io.Writer, summary relay.ImportSummary) {
 	for _, problem := range summary.Problems {
 		fmt.Fprintf(w, "%s: %s\n", terminal.EscapeLine(problem.Mailbox), terminal.EscapeLine(problem.Cause))
 	}

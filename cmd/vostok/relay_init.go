@@ -14,7 +14,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/certificate"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // defaultMonitoringAddress is where a relay from `relay init` has its dashboard.
@@ -54,12 +54,12 @@ func (c *relayCommands) newInitCommand() *cobra.Command {
 			if err != nil {
 				return addUsageHint(command, err)
 			}
-			config, err := server.Init(c.directory, server.InitOptions{Domain: domain, Configure: func(config *server.Config) {
+			config, err := relay.Init(c.directory, relay.InitOptions{Domain: domain, Configure: func(config *relay.Config) {
 				config.Records.SuggestedRelays = append(config.Records.SuggestedRelays, knownRelays...)
 				config.PartnerRelays = partners
 				config.Monitoring.Listen = defaultMonitoringAddress
 				if certificateFile == "" {
-					config.TLS.ACMEDirectory, config.TLS.ACMEEmail = server.LetsEncryptDirectory, email
+					config.TLS.ACMEDirectory, config.TLS.ACMEEmail = relay.LetsEncryptDirectory, email
 				} else {
 					config.TLS.CertificateFile, config.TLS.KeyFile = certificatePath, keyPath
 				}
@@ -125,18 +125,18 @@ func checkCertificate(certificateFile, keyFile, domainFlag string) error {
 	return nil
 }
 
-func (c *relayCommands) printSetup(config server.Config) error {
+func (c *relayCommands) printSetup(config relay.Config) error {
 	records, err := config.ListDNSRecords()
 	if err != nil {
 		return err
 	}
 	result := struct {
-		Domain     string             `json:"domain"`
-		Directory  string             `json:"directory"`
-		DNSRecords []server.DNSRecord `json:"dns_records"`
+		Domain     string            `json:"domain"`
+		Directory  string            `json:"directory"`
+		DNSRecords []relay.DNSRecord `json:"dns_records"`
 	}{config.Domain, config.Directory, records}
 	return c.app.printResult(result, func(w io.Writer) {
-		fmt.Fprintf(w, "Wrote %s and the keys.\n\n", filepath.Join(config.Directory, server.ConfigFileName))
+		fmt.Fprintf(w, "Wrote %s and the keys.\n\n", filepath.Join(config.Directory, relay.ConfigFileName))
 		fmt.Fprintf(w, "1. Point the A and AAAA records of %s at this machine, and add:\n\n", config.Domain)
 		printDNSRecords(w, records)
 		fmt.Fprintf(w, "\n2. Start the relay: vostok relay run --dir %s\n", config.Directory)

@@ -11,11 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/bytesize"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // watchMinimizable returns a channel that is closed once running can become minimal, unless ctx ends first.
-func watchMinimizable(ctx context.Context, running *server.Server) <-chan struct{} {
+func watchMinimizable(ctx context.Context, running *relay.Server) <-chan struct{} {
 	isReady := make(chan struct{})
 	go func() {
 		if running.WaitUntilMinimizable(ctx) == nil {
@@ -27,7 +27,7 @@ func watchMinimizable(ctx context.Context, running *server.Server) <-chan struct
 
 // minimizeAfterRun logs its result. After a failure, the original runs again.
 func (c *relayCommands) minimizeAfterRun(ctx context.Context, logger *slog.Logger) error {
-	summary, err := server.MinimizeInPlace(ctx, c.directory, server.MinimizeOptions{})
+	summary, err := relay.MinimizeInPlace(ctx, c.directory, relay.MinimizeOptions{})
 	if err != nil {
 		if ctx.Err() == nil {
 			logger.Error("cannot replace the relay with a minimal one", "error", err)
@@ -35,12 +35,12 @@ func (c *relayCommands) minimizeAfterRun(ctx context.Context, logger *slog.Logge
 		return err
 	}
 	logger.Info("the shutdown is complete, and a minimal relay has replaced this one",
-		"accounts", summary.Accounts, "unfetched_messages", summary.Messages, "original", filepath.Join(c.directory, server.OriginalDirectoryName))
+		"accounts", summary.Accounts, "unfetched_messages", summary.Messages, "original", filepath.Join(c.directory, relay.OriginalDirectoryName))
 	return nil
 }
 
 func (c *relayCommands) newMinimizeCommand() *cobra.Command {
-	var options server.MinimizeOptions
+	var options relay.MinimizeOptions
 	command := &cobra.Command{
 		Use:   "minimize [NEW_DIR]",
 		Short: "End a shutdown with a tiny relay that only tells returning users what to do",
@@ -58,16 +58,16 @@ The original keeps its data, but is sealed, and no longer starts.`,
 			return requireArguments()(command, arguments[min(len(arguments), 1):])
 		},
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			var summary server.MinimizeSummary
+			var summary relay.MinimizeSummary
 			var nextStep string
 			if len(arguments) == 0 {
-				summary, err = server.MinimizeInPlace(command.Context(), c.directory, options)
-				nextStep = fmt.Sprintf("The original is sealed in %s. Start the minimal relay: vostok relay run --dir %s", filepath.Join(c.directory, server.OriginalDirectoryName), c.directory)
-			} else if err = server.ResumeMinimization(c.directory); err == nil {
-				summary, err = server.Minimize(command.Context(), c.directory, arguments[0], options)
+				summary, err = relay.MinimizeInPlace(command.Context(), c.directory, options)
+				nextStep = fmt.Sprintf("The original is sealed in %s. Start the minimal relay: vostok relay run --dir %s", filepath.Join(c.directory, relay.OriginalDirectoryName), c.directory)
+			} else if err = relay.ResumeMinimization(c.directory); err == nil {
+				summary, err = relay.Minimize(command.Context(), c.directory, arguments[0], options)
 				nextStep = "The original is sealed. Copy the new directory to the machine that keeps the domain, and run: vostok relay run --dir " + arguments[0]
 			}
-			if errors.Is(err, server.ErrQueueNotEmpty) {
+			if errors.Is(err, relay.ErrQueueNotEmpty) {
 				return addHint(err, "run the relay until 'vostok relay status' shows none, or give them up with --discard-queue")
 			} else if err != nil {
 				return err

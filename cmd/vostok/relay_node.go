@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/bytesize"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newNodeCommand() *cobra.Command {
@@ -29,7 +29,7 @@ the nodes reach that node. A running relay keeps serving meanwhile.`,
 		Example: "  vostok relay node grow a.example.org:7400 b.example.org:7400 c.example.org:7400",
 		Args:    requireArguments("ADDRESS1", "ADDRESS2", "ADDRESS3"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			files, err := server.Grow(command.Context(), c.directory, [server.NodeCount]string(arguments))
+			files, err := relay.Grow(command.Context(), c.directory, [relay.NodeCount]string(arguments))
 			if err != nil {
 				return err
 			}
@@ -51,9 +51,9 @@ The old machine is refused from then on.`,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			id, err := strconv.ParseUint(arguments[0], 10, 64)
 			if err != nil {
-				return addUsageHint(command, fmt.Errorf("NODE is %q, expected 1 to %d", arguments[0], server.NodeCount))
+				return addUsageHint(command, fmt.Errorf("NODE is %q, expected 1 to %d", arguments[0], relay.NodeCount))
 			}
-			file, err := server.ReplaceNode(command.Context(), c.directory, id, arguments[1], loss.listOptions()...)
+			file, err := relay.ReplaceNode(command.Context(), c.directory, id, arguments[1], loss.listOptions()...)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -70,14 +70,14 @@ func (f *lossFlag) addTo(command *cobra.Command) *cobra.Command {
 	return command
 }
 
-func (f *lossFlag) listOptions() []server.NodeOption {
+func (f *lossFlag) listOptions() []relay.NodeOption {
 	if f.isSet {
-		return []server.NodeOption{server.AcceptLoss}
+		return []relay.NodeOption{relay.AcceptLoss}
 	}
 	return nil
 }
 
-func (c *relayCommands) writeJoinFiles(files ...server.JoinFile) error {
+func (c *relayCommands) writeJoinFiles(files ...relay.JoinFile) error {
 	var paths []string
 	for _, file := range files {
 		path := filepath.Join(c.directory, fmt.Sprintf("node%d.join", file.Membership.Node))
@@ -102,11 +102,11 @@ func (c *relayCommands) newNodeJoinCommand() *cobra.Command {
 		Example: "  vostok relay node join node2.join --dir /var/lib/vostok",
 		Args:    requireArguments("FILE"),
 		RunE: func(_ *cobra.Command, arguments []string) error {
-			file, err := server.ReadJoinFile(arguments[0])
+			file, err := relay.ReadJoinFile(arguments[0])
 			if err != nil {
 				return err
 			}
-			config, err := server.Join(c.directory, file, nil)
+			config, err := relay.Join(c.directory, file, nil)
 			if err != nil {
 				return err
 			}
@@ -123,7 +123,7 @@ func (c *relayCommands) newNodeListCommand() *cobra.Command {
 		Short: "Show the state of each node",
 		Args:  requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			status, err := server.GetStatus(command.Context(), c.directory)
+			status, err := relay.GetStatus(command.Context(), c.directory)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -135,7 +135,7 @@ func (c *relayCommands) newNodeListCommand() *cobra.Command {
 	}
 }
 
-func printClusterStatus(w io.Writer, status server.ClusterStatus) {
+func printClusterStatus(w io.Writer, status relay.ClusterStatus) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NODE\tADDRESS\tROLE\tSTATE")
 	for _, node := range status.Nodes {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newNodeAddressesCommand() *cobra.Command {
@@ -19,7 +19,7 @@ others learn the new address when that node starts.`,
 		Example: "  vostok relay node addresses a.example.org:7400 new-b.example.org:7400 c.example.org:7400",
 		Args:    requireArguments("ADDRESS1", "ADDRESS2", "ADDRESS3"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if err := server.SetNodeAddresses(command.Context(), c.directory, [server.NodeCount]string(arguments)); err != nil {
+			if err := relay.SetNodeAddresses(command.Context(), c.directory, [relay.NodeCount]string(arguments)); err != nil {
 				return err
 			}
 			return c.app.printResult(map[string][]string{"addresses": arguments}, func(w io.Writer) {
@@ -35,7 +35,7 @@ func (c *relayCommands) newNodeCancelCommand() *cobra.Command {
 		Short: "Cancel a growth that has not finished, and stay a one-node relay",
 		Args:  requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			return c.shrinkRelay(command, server.ShrinkOptions{OnlyIfGrowing: true})
+			return c.shrinkRelay(command, relay.ShrinkOptions{OnlyIfGrowing: true})
 		},
 	}
 }
@@ -52,15 +52,15 @@ confirmed. The other nodes stop, and refuse to start again.`,
 			if !stopsOthers {
 				return addUsageHint(command, errors.New("missing flag --stop-others"))
 			}
-			return c.shrinkRelay(command, server.ShrinkOptions{})
+			return c.shrinkRelay(command, relay.ShrinkOptions{})
 		},
 	}
 	command.Flags().BoolVar(&stopsOthers, "stop-others", false, "confirm that the other two nodes stop permanently")
 	return command
 }
 
-func (c *relayCommands) shrinkRelay(command *cobra.Command, options server.ShrinkOptions) error {
-	result, err := server.Shrink(command.Context(), c.directory, options)
+func (c *relayCommands) shrinkRelay(command *cobra.Command, options relay.ShrinkOptions) error {
+	result, err := relay.Shrink(command.Context(), c.directory, options)
 	if err != nil {
 		return c.addStartHint(err)
 	}
@@ -87,7 +87,7 @@ Node 1 of a relay that has not finished growing can also continue alone.`,
 			if !acceptsRisk {
 				return addUsageHint(command, errors.New("missing flag --disks-are-current"))
 			}
-			missing, err := server.ContinueWithTwoNodes(command.Context(), c.directory, loss.listOptions()...)
+			missing, err := relay.ContinueWithTwoNodes(command.Context(), c.directory, loss.listOptions()...)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -123,7 +123,7 @@ and reports its damage and its last entry.`,
 			if err != nil {
 				return err
 			}
-			if err := server.DetachWithOptions(command.Context(), c.directory, options, loss.listOptions()...); err != nil {
+			if err := relay.DetachWithOptions(command.Context(), c.directory, options, loss.listOptions()...); err != nil {
 				return err
 			}
 			return c.app.printResult(map[string]int{"nodes": 1}, func(w io.Writer) { fmt.Fprintln(w, "The relay has one node now.") })

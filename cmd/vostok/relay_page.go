@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newPageCommand() *cobra.Command {
@@ -24,7 +24,7 @@ func (c *relayCommands) newPageCommand() *cobra.Command {
 			return requireArguments("NAME", "FILE")(command, arguments)
 		},
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
-			page := server.Page{Name: arguments[0]}
+			page := relay.Page{Name: arguments[0]}
 			if !removes {
 				if page.Content, err = os.ReadFile(arguments[1]); err != nil {
 					return err
@@ -32,7 +32,7 @@ func (c *relayCommands) newPageCommand() *cobra.Command {
 					return addHint(fmt.Errorf("%s is empty", arguments[1]), "to remove the page, use --remove")
 				}
 			}
-			url, err := server.SetPage(command.Context(), c.directory, page)
+			url, err := relay.SetPage(command.Context(), c.directory, page)
 			if err != nil {
 				return c.addStartHint(err)
 			}

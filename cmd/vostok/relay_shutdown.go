@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/format/notice"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newShutdownCommand() *cobra.Command {
@@ -33,7 +33,7 @@ relay, which tells returning users what to do.`,
 		Example: `  vostok relay shutdown --date 2030-06-30 --suggest chat.example.net chat.example.com
   vostok relay shutdown --withdraw`,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var notice *server.ShutdownNotice
+			var notice *relay.ShutdownNotice
 			switch {
 			case len(arguments) > 0 && len(suggestions) == 0:
 				return addUsageHint(command, fmt.Errorf("unexpected argument %q", arguments[0]))
@@ -44,14 +44,14 @@ relay, which tells returning users what to do.`,
 				if err != nil {
 					return addUsageHint(command, err)
 				}
-				notice = &server.ShutdownNotice{Date: date, SuggestedRelays: append(suggestions, arguments...)}
+				notice = &relay.ShutdownNotice{Date: date, SuggestedRelays: append(suggestions, arguments...)}
 				if command.Flags().Changed("message") {
 					if notice.Message, err = readShutdownMessage(messagePath); err != nil {
 						return fmt.Errorf("--message %s: %w", messagePath, err)
 					}
 				}
 			}
-			result, err := server.SetShutdown(command.Context(), c.directory, notice)
+			result, err := relay.SetShutdown(command.Context(), c.directory, notice)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -100,7 +100,7 @@ func parseShutdownDate(text string) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("--date is %q, expected YYYY-MM-DD or an RFC 3339 time", text)
 }
 
-func printShutdownResult(w io.Writer, notice *server.ShutdownNotice) {
+func printShutdownResult(w io.Writer, notice *relay.ShutdownNotice) {
 	if notice == nil {
 		fmt.Fprintln(w, "No shutdown is announced.")
 		return
@@ -131,7 +131,7 @@ is retired; this command gives a retired address a new drain.`,
 			return requireArguments("ADDRESS", "NEW_ADDRESS")(command, arguments[:min(len(arguments), 2)])
 		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			result, err := server.SetForward(command.Context(), c.directory, server.Forward{Address: arguments[0], ForwardTo: arguments[1:]})
+			result, err := relay.SetForward(command.Context(), c.directory, relay.Forward{Address: arguments[0], ForwardTo: arguments[1:]})
 			if err != nil {
 				return c.addStartHint(err)
 			}

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/relay/admission"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func (c *relayCommands) newSignUpCommand() *cobra.Command {
@@ -18,11 +18,11 @@ func (c *relayCommands) newSignUpCommand() *cobra.Command {
 		Args:      cobra.MaximumNArgs(1),
 		ValidArgs: []string{string(admission.SignUpOpen), string(admission.SignUpByInvitation), string(admission.SignUpClosed)},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			var settings server.SignUpSettings
+			var settings relay.SignUpSettings
 			if len(arguments) > 0 {
 				settings.Mode = admission.SignUpMode(arguments[0])
 			}
-			current, err := server.SetSignUp(command.Context(), c.directory, settings)
+			current, err := relay.SetSignUp(command.Context(), c.directory, settings)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -39,7 +39,7 @@ func describeSignUp(mode admission.SignUpMode) string {
 }
 
 func (c *relayCommands) newInviteCommand() *cobra.Command {
-	var request server.InvitationRequest
+	var request relay.InvitationRequest
 	command := &cobra.Command{
 		Use:   "invite",
 		Short: "Create a link with which people can sign up while sign-up is by invitation",
@@ -47,7 +47,7 @@ func (c *relayCommands) newInviteCommand() *cobra.Command {
 		Example: `  vostok relay invite --uses 20 --valid-for 30d
   vostok relay invite --revoke 'dcaccount:https://chat.example.org/new?invitation=...'`,
 		RunE: func(command *cobra.Command, _ []string) error {
-			result, err := server.Invite(command.Context(), c.directory, request)
+			result, err := relay.Invite(command.Context(), c.directory, request)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -64,7 +64,7 @@ func (c *relayCommands) newInviteCommand() *cobra.Command {
 		},
 	}
 	command.Flags().Uint64Var(&request.Uses, "uses", 1, "`NUMBER` of accounts that the invitation can create")
-	command.Flags().TextVar(&request.Lifetime, "valid-for", server.Duration(7*24*time.Hour), "`DURATION` until it expires, such as 12h or 30d")
+	command.Flags().TextVar(&request.Lifetime, "valid-for", relay.Duration(7*24*time.Hour), "`DURATION` until it expires, such as 12h or 30d")
 	command.Flags().StringVar(&request.RevokedLink, "revoke", "", "revoke the invitation with this `LINK` instead")
 	return command
 }

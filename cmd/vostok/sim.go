@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/report"
+	"example.org/vostok/relay"
 )
 
 const defaultRelayCount = 3
@@ -63,10 +63,10 @@ If DIR already holds a network, start the relays that are down, with their data.
 			}
 			switch replicaCount {
 			case 1:
-			case server.NodeCount:
+			case relay.NodeCount:
 				options.Replicated = localnet.ListDomains(relayCount)
 			default:
-				return fmt.Errorf("--replicas is %d, expected 1 or %d", replicaCount, server.NodeCount)
+				return fmt.Errorf("--replicas is %d, expected 1 or %d", replicaCount, relay.NodeCount)
 			}
 			path, err := localnet.Up(command.Context(), options)
 			if err != nil {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.org/vostok/client"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/simtest/schedule"
+	"example.org/vostok/relay"
 )
 
 // unfinishedStay is how long an offline user stays online after a command has
@@ -134,7 +134,7 @@ func (d *device) sendMessage(run *deviceRun, step schedule.Line) (isUnfinished b
 
 // publishNotice announces the shutdown of a relay.
 func (w *World) publishNotice(step schedule.Line) error {
-	notice := &server.ShutdownNotice{Date: startTime.Add(w.getElapsed() + step.GetDuration("in", 30*24*time.Hour))}
+	notice := &relay.ShutdownNotice{Date: startTime.Add(w.getElapsed() + step.GetDuration("in", 30*24*time.Hour))}
 	if step.HasOption("suggest") {
 		notice.SuggestedRelays = []string{w.getRelay(step.Options["suggest"]).domain}
 	}

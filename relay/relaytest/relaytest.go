@@ -22,8 +22,8 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/listener"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 
 // getDKIMKey returns the key that all test relays share, because generating an
 // RSA key takes longer than starting a relay.
-var getDKIMKey = sync.OnceValues(server.GenerateDKIMKey)
+var getDKIMKey = sync.OnceValues(relay.GenerateDKIMKey)
 
 // Options configure a Network. The zero value is usable.
 type Options struct {
@@ -45,9 +45,9 @@ type Options struct {
 	// HasPartners makes the relays partners of each other.
 	HasPartners bool
 	// Configure, if set, edits the configuration of each relay.
-	Configure func(*server.Config)
+	Configure func(*relay.Config)
 	// ConfigureOptions, if set, edits the options of a relay before each start.
-	ConfigureOptions func(index int, options *server.Options)
+	ConfigureOptions func(index int, options *relay.Options)
 	// EditNetworkFile, if set, can add other servers to the network.
 	EditNetworkFile func(file *network.File, authority *testnet.Authority)
 	// StockIndexes lists the relays that others take for stock relays: they have
@@ -70,9 +70,9 @@ type Network struct {
 }
 
 type node struct {
-	config  server.Config
+	config  relay.Config
 	sockets map[network.Service]*listener.Switch
-	server  *server.Server // nil while stopped
+	server  *relay.Server // nil while stopped
 }
 
 // Start starts relayCount relays, and stops them when the test ends.
@@ -129,16 +129,16 @@ func (n *Network) addNode(directory, domain string, authority *testnet.Authority
 		IMAPPort: bindPort(network.IMAP), HTTPSPort: bindPort(network.HTTPS),
 	})
 	const anyPort = "127.0.0.1:0"
-	options := server.InitOptions{
+	options := relay.InitOptions{
 		Domain: domain, Configure: n.configureRelay,
-		Listen: server.ListenConfig{SMTP: anyPort, Submission: anyPort, IMAP: anyPort, HTTPS: anyPort},
+		Listen: relay.ListenConfig{SMTP: anyPort, Submission: anyPort, IMAP: anyPort, HTTPS: anyPort},
 	}
 	var err error
 	options.CertificatePEM, options.KeyPEM, err = authority.Issue(domain)
 	n.requireNoError(err)
 	options.DKIMKeyPEM, err = getDKIMKey()
 	n.requireNoError(err)
-	added.config, err = server.Init(directory, options)
+	added.config, err = relay.Init(directory, options)
 	n.requireNoError(err)
 	records, err := added.config.ListDNSRecords()
 	n.requireNoError(err)
@@ -149,8 +149,8 @@ func (n *Network) addNode(directory, domain string, authority *testnet.Authority
 	}
 }
 
-func (n *Network) configureRelay(config *server.Config) {
-	config.Federation.BatchDelay = server.Duration(batchDelay)
+func (n *Network) configureRelay(config *relay.Config) {
+	config.Federation.BatchDelay = relay.Duration(batchDelay)
 	if n.options.HasPartners {
 		config.PartnerRelays = testnet.ListPartners(n.domains, config.Domain)
 	}
@@ -189,10 +189,10 @@ func (n *Network) Clock() *clock.Clock { return n.network.Clock() }
 func (n *Network) Domain(index int) string { return n.nodes[index].config.Domain }
 
 // Config returns the configuration of a relay.
-func (n *Network) Config(index int) server.Config { return n.nodes[index].config }
+func (n *Network) Config(index int) relay.Config { return n.nodes[index].config }
 
 // Server returns a relay, or nil while it is stopped.
-func (n *Network) Server(index int) *server.Server { return n.nodes[index].server }
+func (n *Network) Server(index int) *relay.Server { return n.nodes[index].server }
 
 // Addr returns the address of one service of a relay. It never changes.
 func (n *Network) Addr(index int, service network.Service) *net.TCPAddr {
@@ -226,7 +226,7 @@ func (n *Network) restart(index int, witnessTimeout time.Duration) {
 	n.t.Helper()
 	n.Stop(index)
 	member := n.nodes[index]
-	options := server.Options{
+	options := relay.Options{
 		Network: n.network, Logger: n.options.Logger.With("relay", member.config.Domain), Listeners: map[network.Service]net.Listener{},
 		WitnessTimeout: witnessTimeout, KeepsNoCopies: true,
 	}
@@ -240,12 +240,12 @@ func (n *Network) restart(index int, witnessTimeout time.Duration) {
 		n.options.ConfigureOptions(index, &options)
 	}
 	var err error
-	member.server, err = server.Start(context.Background(), member.config, options)
+	member.server, err = relay.Start(context.Background(), member.config, options)
 	n.requireNoError(err)
 }
 
 // Reconfigure restarts a relay with an edited configuration.
-func (n *Network) Reconfigure(index int, edit func(*server.Config)) {
+func (n *Network) Reconfigure(index int, edit func(*relay.Config)) {
 	n.t.Helper()
 	edit(&n.nodes[index].config)
 	n.Restart(index)
@@ -257,15 +257,15 @@ func (n *Network) Minimize(index int) {
 	n.WaitUntilSettled()
 	n.Stop(index)
 	directory := n.Config(index).Directory
-	_, err := server.MinimizeInPlace(n.t.Context(), directory, server.MinimizeOptions{})
+	_, err := relay.MinimizeInPlace(n.t.Context(), directory, relay.MinimizeOptions{})
 	n.requireNoError(err)
-	n.nodes[index].config, err = server.LoadConfig(directory)
+	n.nodes[index].config, err = relay.LoadConfig(directory)
 	n.requireNoError(err)
 	n.Restart(index)
 }
 
 // GetStatus returns the status of a running relay.
-func (n *Network) GetStatus(index int) server.Status {
+func (n *Network) GetStatus(index int) relay.Status {
 	n.t.Helper()
 	status, err := n.nodes[index].server.GetStatus(context.Background())
 	n.requireNoError(err)

@@ -23,9 +23,9 @@ import (
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -67,11 +67,11 @@ func buildMailboxLogin(index int) api.Credentials {
 	return buildLogin(1+index%destinationCount, index/destinationCount)
 }
 
-func seedAccounts(ctx context.Context, config server.Config, relayIndex, accountCount int) error {
-	return server.Seed(ctx, config, func(yield func(server.Credentials) bool) {
+func seedAccounts(ctx context.Context, config relay.Config, relayIndex, accountCount int) error {
+	return relay.Seed(ctx, config, func(yield func(relay.Credentials) bool) {
 		for index := range accountCount {
 			login := buildLogin(relayIndex, index)
-			if !yield(server.Credentials{Address: login.Address.String(), Password: login.Password}) {
+			if !yield(relay.Credentials{Address: login.Address.String(), Password: login.Password}) {
 				return
 			}
 		}
@@ -85,8 +85,8 @@ func createRelays(b *testing.B, count int, replicated ...string) *localnet.Netwo
 		options.Domains = append(options.Domains, buildLogin(index, 0).Address.Domain())
 	}
 	// Each upload creates an account that does not stay connected.
-	options.Configure = func(config *server.Config) { config.Limits.AccountsPerConnection = 1000 }
-	options.Seed = func(ctx context.Context, config server.Config) error {
+	options.Configure = func(config *relay.Config) { config.Limits.AccountsPerConnection = 1000 }
+	options.Seed = func(ctx context.Context, config relay.Config) error {
 		return seedAccounts(ctx, config, slices.Index(options.Domains, config.Domain), ownerCount+1)
 	}
 	processes, err := localnet.Create(b.Context(), options)
@@ -172,7 +172,7 @@ func BenchmarkBacklog(b *testing.B) {
 // sumQueued counts an unfinished upload with all its recipients, because they enter the queue only while their relay is up.
 func sumQueued(ctx context.Context, processes *localnet.Network) (int, error) {
 	var total atomic.Int64
-	err := processes.VisitStatus(ctx, func(status server.Status) {
+	err := processes.VisitStatus(ctx, func(status relay.Status) {
 		total.Add(max(int64(status.QueuedDeliveries), int64(status.ReleasedAnnouncements)*uploadSize))
 	})
 	return int(total.Load()), err

@@ -12,8 +12,8 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -94,7 +94,7 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 func hasPendingForwards(b *testing.B, processes *localnet.Network) bool {
 	var isPending atomic.Bool
 	for range 2 {
-		requireNoError(b, processes.VisitStatus(b.Context(), func(status server.Status) {
+		requireNoError(b, processes.VisitStatus(b.Context(), func(status relay.Status) {
 			if status.QueuedDeliveries+status.DrainBacklogs > 0 {
 				isPending.Store(true)
 			}

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // profileVariable names a directory for CPU and heap profiles of the relays.
@@ -22,7 +22,7 @@ const profileVariable = "VOSTOK_TEST_PROFILES"
 type flood struct {
 	name            string
 	descriptorLimit int
-	seed            func(context.Context, server.Config) error
+	seed            func(context.Context, relay.Config) error
 	// start returns once the flood is under way. It goes on until f.ctx ends.
 	start func(f *floodRun)
 }

@@ -23,8 +23,8 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/peer"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/relay"
 )
 
 var floods = []flood{
@@ -270,7 +270,7 @@ func openIdleConnections(f *floodRun) {
 
 var largeMailboxLogin = api.Credentials{Address: "large@" + targetDomain, Password: rand.Text()}
 
-func seedLargeMailbox(ctx context.Context, config server.Config) error {
+func seedLargeMailbox(ctx context.Context, config relay.Config) error {
 	if config.Domain != targetDomain {
 		return nil
 	}

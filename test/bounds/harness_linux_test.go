@@ -26,10 +26,10 @@ import (
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/testbinary"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -105,7 +105,7 @@ func startHarness(t testing.TB, kind flood, targetCores string) *harness {
 	requireNoError(t, err)
 	monitoring.Close()
 	h.healthURL = "http://" + monitoring.Addr().String() + "/health"
-	options.Configure = func(config *server.Config) {
+	options.Configure = func(config *relay.Config) {
 		if config.Limits.ExemptNetworks = []netip.Prefix{}; cgroup == "" {
 			config.Limits.MemoryBytes = memoryCapBytes
 		}

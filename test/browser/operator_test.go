@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.org/vostok/client"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -61,7 +60,7 @@ func TestDashboardShowsUpdatesThatAreHeldForAStoppedRelay(t *testing.T) {
 	dashboard.requireTexts("<td>relay3.test</td><td>0</td><td>1</td><td>unreachable since")
 	dashboard.forbidTexts("All queues are empty", "safe to switch")
 	openMetrics(t, relays).requireTexts(`vostok_destination_held_updates{domain="relay3.test"} 1`, `vostok_destination_unreachable{domain="relay3.test"} 1`)
-	report, err := relays.Server(0).ManageDomain(t.Context(), server.DomainRequest{Action: server.DomainList})
+	report, err := relays.Server(0).ManageDomain(t.Context(), relay.DomainRequest{Action: relay.DomainList})
 	if err != nil || len(report.Queues) != 1 || report.Queues[0].HeldUpdates != 1 {
 		t.Errorf("the domain list is %+v, with the error %v; expected 1 held update", report, err)
 	}
@@ -94,7 +93,7 @@ func TestMinimalRelaySaysThatItIsClosed(t *testing.T) {
 	relays.WaitUntilSettled()
 	relays.Stop(0)
 	target := filepath.Join(t.TempDir(), "minimal")
-	_, err := server.Minimize(t.Context(), relays.Config(0).Directory, target, server.MinimizeOptions{})
+	_, err := relay.Minimize(t.Context(), relays.Config(0).Directory, target, relay.MinimizeOptions{})
 	requireNoError(t, err)
 	relays.Reconfigure(0, func(config *relay.Config) { config.Directory = target })
 	landing := openPage(t, relays, "landing-closed", "https://relay1.test/")

@@ -14,7 +14,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/parallel"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -87,10 +87,10 @@ func (f *flood) run(n *testNetwork, onAnnounced func(moverIndex int)) {
 	movers.Wait()
 	waitUntil(f.t, func() error {
 		isSettled := func(member *machine) bool {
-			status, err := server.GetStatus(f.t.Context(), member.directory)
+			status, err := relay.GetStatus(f.t.Context(), member.directory)
 			return err == nil && status.IsServing && status.IsSettled()
 		}
-		if !slices.ContainsFunc(n.machines[:server.NodeCount], isSettled) {
+		if !slices.ContainsFunc(n.machines[:relay.NodeCount], isSettled) {
 			return fmt.Errorf("%s has not settled", replicatedDomain)
 		}
 		return nil
@@ -112,7 +112,7 @@ func (f *flood) verifyCounts() {
 
 // BenchmarkThroughput compares one node with three. Run it with -benchtime 1x.
 func BenchmarkThroughput(b *testing.B) {
-	for _, nodeCount := range []int{1, server.NodeCount} {
+	for _, nodeCount := range []int{1, relay.NodeCount} {
 		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
 			n, load := startPinned(b, nodeCount)
 			start := time.Now()
@@ -126,7 +126,7 @@ func BenchmarkThroughput(b *testing.B) {
 // BenchmarkFailover kills the leader halfway through the flood, and reports the
 // time until the relay accepts an upload again. Run it with -benchtime 1x.
 func BenchmarkFailover(b *testing.B) {
-	n, load := startPinned(b, server.NodeCount)
+	n, load := startPinned(b, relay.NodeCount)
 	var mutex sync.Mutex
 	var lastAccepted time.Time
 	var longestGap time.Duration

@@ -14,8 +14,8 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
 )
 
 func (n *testNetwork) requireRefusal(member *machine, expected string, arguments ...string) {
@@ -60,7 +60,7 @@ func TestShrinkKeepsConfirmedMailAndRetiresTheOthers(t *testing.T) {
 	n, load := startUnderLoad(t)
 	n.grow()
 	index := n.waitUntilRedundant()
-	leader, retired, absent := n.machines[index], n.machines[(index+1)%server.NodeCount], n.machines[(index+2)%server.NodeCount]
+	leader, retired, absent := n.machines[index], n.machines[(index+1)%relay.NodeCount], n.machines[(index+2)%relay.NodeCount]
 	n.requireRefusal(retired, "not the leader", "relay", "node", "shrink", "--stop-others")
 	n.stop(absent, syscall.SIGKILL)
 	n.requireRefusal(absent, "would have two relays", "relay", "node", "detach", "--others-are-gone")
@@ -84,7 +84,7 @@ func TestRestartFinishesAnInterruptedShrink(t *testing.T) {
 	load := newWorkload(t, n.networkFile)
 	client := &receiptClient{workload: load, sender: load.createAccount(peerDomain), recipient: load.createAccount(replicatedDomain)}
 	receipt := client.deliverMail()
-	for _, node := range n.machines[:server.NodeCount] {
+	for _, node := range n.machines[:relay.NodeCount] {
 		n.stop(node, syscall.SIGKILL)
 		n.spawn(node, crashpoint.EnvironmentVariable+"=replica.before-stopping-peers")
 	}
@@ -92,7 +92,7 @@ func TestRestartFinishesAnInterruptedShrink(t *testing.T) {
 	waitUntil(t, func() (err error) {
 		if n.countCrashes() == 0 {
 			last = n.machines[n.waitUntilRedundant()]
-			_, err = server.Shrink(t.Context(), last.directory, server.ShrinkOptions{})
+			_, err = relay.Shrink(t.Context(), last.directory, relay.ShrinkOptions{})
 		}
 		if n.countCrashes() == 0 {
 			return errors.Join(errors.New("the leader has not crashed"), err)
@@ -119,7 +119,7 @@ func TestNodesChangeAddressesAndContinueWithoutTheThird(t *testing.T) {
 	n, load := startUnderLoad(t)
 	n.grow()
 	n.waitUntilRedundant()
-	nodes := n.machines[:server.NodeCount]
+	nodes := n.machines[:relay.NodeCount]
 	readdress := []string{"relay", "node", "addresses"}
 	for _, member := range nodes {
 		readdress = append(readdress, member.formatAddress(clusterPort+1))
@@ -131,7 +131,7 @@ func TestNodesChangeAddressesAndContinueWithoutTheThird(t *testing.T) {
 	}
 	n.start(nodes[:2]...)
 	waitUntil(t, func() error {
-		_, err := server.ContinueWithTwoNodes(t.Context(), nodes[0].directory)
+		_, err := relay.ContinueWithTwoNodes(t.Context(), nodes[0].directory)
 		return err
 	})
 	load.waitForProgress()
@@ -144,7 +144,7 @@ func TestNodesChangeAddressesAndContinueWithoutTheThird(t *testing.T) {
 func TestNodesShareARenewedCertificateAfterSIGHUP(t *testing.T) {
 	t.Parallel()
 	n := newLocalNetwork(t)
-	nodes := n.machines[:server.NodeCount]
+	nodes := n.machines[:relay.NodeCount]
 	authority, err := testnet.NewAuthority()
 	requireNoError(t, err)
 	rootsFile := filepath.Join(t.TempDir(), "roots.pem")
@@ -158,7 +158,7 @@ func TestNodesShareARenewedCertificateAfterSIGHUP(t *testing.T) {
 	waitForProblem := func(expected string) {
 		waitUntil(t, func() error {
 			for _, member := range nodes {
-				status, err := server.GetStatus(t.Context(), member.directory)
+				status, err := relay.GetStatus(t.Context(), member.directory)
 				if problem := status.CertificateProblem; err != nil || !strings.Contains(problem, expected) || expected == "" && problem != "" {
 					return fmt.Errorf("%s has the certificate problem %q (%w), expected %q", member.host, problem, err, expected)
 				}
@@ -184,14 +184,14 @@ func TestNodesShareARenewedCertificateAfterSIGHUP(t *testing.T) {
 func TestNodeWithoutLeaderReportsIt(t *testing.T) {
 	t.Parallel()
 	n := newLocalNetwork(t)
-	config, err := os.ReadFile(filepath.Join(n.machines[0].directory, server.ConfigFileName))
+	config, err := os.ReadFile(filepath.Join(n.machines[0].directory, relay.ConfigFileName))
 	requireNoError(t, err)
 	config = bytes.Replace(config, []byte("listen = ''"), fmt.Appendf(nil, "listen = '%s'", n.machines[0].formatAddress(clusterPort+2)), 1)
-	requireNoError(t, os.WriteFile(filepath.Join(n.machines[0].directory, server.ConfigFileName), config, 0o600))
+	requireNoError(t, os.WriteFile(filepath.Join(n.machines[0].directory, relay.ConfigFileName), config, 0o600))
 	n.start(n.machines[0])
 	n.grow()
 	index := n.waitUntilRedundant()
-	follower := n.machines[(index+1)%server.NodeCount]
+	follower := n.machines[(index+1)%relay.NodeCount]
 	waitForPage := func(path string, expected ...string) {
 		waitUntil(t, func() error {
 			response, err := http.Get("http://" + follower.formatAddress(clusterPort+2) + path)
@@ -211,7 +211,7 @@ func TestNodeWithoutLeaderReportsIt(t *testing.T) {
 	waitForPage("/", "0 (0 active, 0 dormant)")
 	waitForPage("/metrics", "vostok_redundant 1", "vostok_replication_lag_entries", "vostok_healthy 1", "vostok_certificate_valid 1", "vostok_build_info")
 	n.stop(n.machines[index], syscall.SIGKILL)
-	n.stop(n.machines[(index+2)%server.NodeCount], syscall.SIGKILL)
+	n.stop(n.machines[(index+2)%relay.NodeCount], syscall.SIGKILL)
 	waitForPage("/", "needs attention", "reaches no leader", "not redundant")
 	waitForPage("/metrics", "vostok_redundant 0", "vostok_healthy 0")
 }

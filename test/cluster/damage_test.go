@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/relay/store/storetest"
+	"example.org/vostok/relay"
 )
 
 var (
@@ -28,7 +28,7 @@ func TestDamageToAnyNodeLosesNothing(t *testing.T) {
 	load := newWorkload(t, n.networkFile)
 	load.start()
 	for index := range *damageCount {
-		victim := n.machines[(n.waitUntilRedundant()+index%2)%server.NodeCount]
+		victim := n.machines[(n.waitUntilRedundant()+index%2)%relay.NodeCount]
 		load.waitForProgress()
 		isRunning := index/2%2 == 0
 		if !isRunning {
@@ -50,7 +50,7 @@ func TestDamageToAnyNodeLosesNothing(t *testing.T) {
 	n.waitUntilRedundant()
 	load.verify()
 	// Each node in turn serves all mail.
-	for hasLed := map[int]bool{}; len(hasLed) < server.NodeCount; {
+	for hasLed := map[int]bool{}; len(hasLed) < relay.NodeCount; {
 		leaderIndex := n.waitUntilRedundant()
 		for _, login := range load.recipients[:2] {
 			waitUntil(t, func() error { return load.checkMailbox(login) })

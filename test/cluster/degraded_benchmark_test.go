@@ -13,7 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -29,8 +29,8 @@ type degradedCluster struct {
 	*testNetwork
 	load *workload
 	// links[from][to] limits the bytes from one machine to another.
-	links [server.NodeCount][server.NodeCount]*rate.Limiter
-	disks [server.NodeCount]fillableFS
+	links [relay.NodeCount][relay.NodeCount]*rate.Limiter
+	disks [relay.NodeCount]fillableFS
 
 	mutex sync.Mutex
 	chats []chatTiming
@@ -75,24 +75,24 @@ func (c limitedConn) Write(data []byte) (int, error) {
 func startDegradedCluster(b *testing.B, bytesPerSecond rate.Limit) *degradedCluster {
 	c := &degradedCluster{testNetwork: newLocalNetwork(b)}
 	addresses := c.listClusterAddresses()
-	files, err := server.Grow(b.Context(), c.machines[0].directory, addresses)
+	files, err := relay.Grow(b.Context(), c.machines[0].directory, addresses)
 	requireNoError(b, err)
 	for from := range c.links {
 		for to := range c.links {
 			c.links[from][to] = rate.NewLimiter(bytesPerSecond, 4*packetBytes)
 		}
 	}
-	for index, member := range c.machines[:server.NodeCount] {
+	for index, member := range c.machines[:relay.NodeCount] {
 		if index > 0 {
-			_, err = server.Join(member.directory, files[index-1], member.configure)
+			_, err = relay.Join(member.directory, files[index-1], member.configure)
 			requireNoError(b, err)
 		}
-		config, err := server.LoadConfig(member.directory)
+		config, err := relay.LoadConfig(member.directory)
 		requireNoError(b, err)
 		local, err := network.Load(c.networkFile)
 		requireNoError(b, err)
 		c.disks[index].FS = vfs.Default
-		node, err := server.Start(b.Context(), config, server.Options{
+		node, err := relay.Start(b.Context(), config, relay.Options{
 			Network: local, FS: &c.disks[index],
 			DialNode: func(ctx context.Context, protocol, address string) (net.Conn, error) {
 				connection, err := new(net.Dialer).DialContext(ctx, protocol, address)
@@ -137,7 +137,7 @@ func (c *degradedCluster) stopChat() []chatTiming {
 }
 
 func (c *degradedCluster) getTerm() uint64 {
-	status, err := server.GetStatus(c.t.Context(), c.machines[c.waitUntilRedundant()].directory)
+	status, err := relay.GetStatus(c.t.Context(), c.machines[c.waitUntilRedundant()].directory)
 	requireNoError(c.t, err)
 	return status.Cluster.Nodes[0].Term
 }

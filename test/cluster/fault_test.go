@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // Variables that point the tests at separate machines.
@@ -36,7 +36,7 @@ func (n *testNetwork) copyDisk(from, to string) {
 }
 
 func (n *testNetwork) countCrashes() (count int) {
-	for _, member := range n.machines[:server.NodeCount] {
+	for _, member := range n.machines[:relay.NodeCount] {
 		log, err := os.ReadFile(member.directory + ".log")
 		requireNoError(n.t, err)
 		count += strings.Count(string(log), crashpoint.LogPrefix)
@@ -48,7 +48,7 @@ func (n *testNetwork) countCrashes() (count int) {
 // restarts all without it. The node at index starts with an empty disk if
 // needsSnapshot is set.
 func (n *testNetwork) crashAt(point string, index int, needsSnapshot bool) {
-	nodes, previousCount := n.machines[:server.NodeCount], n.countCrashes()
+	nodes, previousCount := n.machines[:relay.NodeCount], n.countCrashes()
 	for _, node := range nodes {
 		n.stop(node, syscall.SIGKILL)
 	}
@@ -94,22 +94,22 @@ func TestNothingIsLostOrRepeatedUnderFaults(t *testing.T) {
 			n.start(member)
 			n.waitUntilRedundant()
 			load.waitForProgress()
-			for _, node := range n.machines[:server.NodeCount] {
+			for _, node := range n.machines[:relay.NodeCount] {
 				n.stop(node, syscall.SIGKILL)
 			}
 			n.copyDisk(image, member.directory)
-			n.start(n.machines[:server.NodeCount]...)
+			n.start(n.machines[:relay.NodeCount]...)
 		},
 		"rolling restart": func(n *testNetwork, _ *workload, index int) {
-			for offset := range server.NodeCount {
-				member := n.machines[(index+offset)%server.NodeCount]
+			for offset := range relay.NodeCount {
+				member := n.machines[(index+offset)%relay.NodeCount]
 				n.stop(member, syscall.SIGTERM)
 				n.start(member)
 				n.waitUntilRedundant()
 			}
 		},
 		"replacement": func(n *testNetwork, _ *workload, index int) {
-			member, inviter := n.machines[index], n.machines[(index+1)%server.NodeCount]
+			member, inviter := n.machines[index], n.machines[(index+1)%relay.NodeCount]
 			n.stop(member, syscall.SIGKILL)
 			requireNoError(n.t, os.RemoveAll(member.directory))
 			n.runCommand(inviter, "relay", "node", "replace", fmt.Sprint(index+1), member.formatAddress(clusterPort))
@@ -133,7 +133,7 @@ func TestNothingIsLostOrRepeatedUnderFaults(t *testing.T) {
 			n.grow()
 			// The fault hits the leader, and then a follower.
 			for offset := range 2 {
-				index := (n.waitUntilRedundant() + offset) % server.NodeCount
+				index := (n.waitUntilRedundant() + offset) % relay.NodeCount
 				load.waitForProgress()
 				injectFault(n, load, index)
 			}
@@ -155,7 +155,7 @@ func TestLastNodeServesAfterDetach(t *testing.T) {
 	// The leader writes each entry before it confirms it.
 	survivor := n.machines[n.waitUntilRedundant()]
 	n.stop(survivor, syscall.SIGKILL)
-	for _, member := range n.machines[:server.NodeCount] {
+	for _, member := range n.machines[:relay.NodeCount] {
 		n.stop(member, syscall.SIGKILL)
 	}
 	n.runCommand(survivor, "relay", "node", "detach", "--others-are-gone", "--accept-loss")
@@ -171,10 +171,10 @@ func TestWriteDirectories(t *testing.T) {
 		t.Skipf("%s does not list %d hosts", hostsVariable, peerIndex+1)
 	}
 	n := writeNetwork(t, os.Getenv(directoryVariable), hosts)
-	files, err := server.Grow(t.Context(), n.machines[0].directory, n.listClusterAddresses())
+	files, err := relay.Grow(t.Context(), n.machines[0].directory, n.listClusterAddresses())
 	requireNoError(t, err)
 	for index, file := range files {
-		_, err := server.Join(n.machines[index+1].directory, file, n.machines[index+1].configure)
+		_, err := relay.Join(n.machines[index+1].directory, file, n.machines[index+1].configure)
 		requireNoError(t, err)
 	}
 }

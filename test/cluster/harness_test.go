@@ -19,9 +19,9 @@ import (
 	"time"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testbinary"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
 )
 
 const (
@@ -29,7 +29,7 @@ const (
 	// Each machine has its own address, so all use the same ports.
 	smtpPort, submissionPort, imapPort, httpsPort, clusterPort = 12025, 12465, 12993, 12443, 12400
 	// peerIndex follows the nodes in the list of machines.
-	peerIndex   = server.NodeCount
+	peerIndex   = relay.NodeCount
 	waitTimeout = 3 * time.Minute
 )
 
@@ -98,10 +98,10 @@ func writeNetwork(t testing.TB, directory string, hosts []string) *testNetwork {
 		if index != 0 && index != peerIndex {
 			continue
 		}
-		options := server.InitOptions{Domain: domain, Configure: added.configure}
+		options := relay.InitOptions{Domain: domain, Configure: added.configure}
 		options.CertificatePEM, options.KeyPEM, err = authority.Issue(domain)
 		requireNoError(t, err)
-		config, err := server.Init(added.directory, options)
+		config, err := relay.Init(added.directory, options)
 		requireNoError(t, err)
 		name, value, err := config.ReadDKIMRecord()
 		requireNoError(t, err)
@@ -111,7 +111,7 @@ func writeNetwork(t testing.TB, directory string, hosts []string) *testNetwork {
 	return n
 }
 
-func (m *machine) configure(config *server.Config) {
+func (m *machine) configure(config *relay.Config) {
 	config.Listen.SMTP, config.Listen.Submission = m.formatAddress(smtpPort), m.formatAddress(submissionPort)
 	config.Listen.IMAP, config.Listen.HTTPS = m.formatAddress(imapPort), m.formatAddress(httpsPort)
 	// One client creates all accounts.
@@ -165,7 +165,7 @@ func (n *testNetwork) start(members ...*machine) {
 	for _, member := range members {
 		n.spawn(member)
 		waitUntil(n.t, func() error {
-			_, err := server.GetStatus(n.t.Context(), member.directory)
+			_, err := relay.GetStatus(n.t.Context(), member.directory)
 			return err
 		})
 	}
@@ -186,14 +186,14 @@ func (n *testNetwork) stop(member *machine, signal syscall.Signal) {
 func (n *testNetwork) join(inviter *machine, index int) {
 	member := n.machines[index]
 	n.runCommand(member, "relay", "node", "join", filepath.Join(inviter.directory, fmt.Sprintf("node%d.join", index+1)))
-	path := filepath.Join(member.directory, server.ConfigFileName)
+	path := filepath.Join(member.directory, relay.ConfigFileName)
 	config, err := os.ReadFile(path)
 	requireNoError(n.t, err)
 	requireNoError(n.t, os.WriteFile(path, bytes.ReplaceAll(config, []byte(inviter.host+":"), []byte(member.host+":")), 0o600))
 	n.start(member)
 }
 
-func (n *testNetwork) listClusterAddresses() (addresses [server.NodeCount]string) {
+func (n *testNetwork) listClusterAddresses() (addresses [relay.NodeCount]string) {
 	for index := range addresses {
 		addresses[index] = n.machines[index].formatAddress(clusterPort)
 	}
@@ -213,8 +213,8 @@ func (n *testNetwork) grow() {
 func (n *testNetwork) waitUntilRedundant() (leaderIndex int) {
 	n.t.Helper()
 	waitUntil(n.t, func() error {
-		for _, member := range n.machines[:server.NodeCount] {
-			status, err := server.GetStatus(n.t.Context(), member.directory)
+		for _, member := range n.machines[:relay.NodeCount] {
+			status, err := relay.GetStatus(n.t.Context(), member.directory)
 			if err != nil {
 				return err
 			}

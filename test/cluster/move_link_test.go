@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -18,19 +18,19 @@ func TestMoveLinkOutlastsTheLeaderOfEitherRelay(t *testing.T) {
 	n := startThreeNodes(t)
 	w := newWorkload(t, n.networkFile)
 	for _, domains := range [][2]string{{peerDomain, replicatedDomain}, {replicatedDomain, peerDomain}} {
-		setShutdown := func(notice *server.ShutdownNotice) {
+		setShutdown := func(notice *relay.ShutdownNotice) {
 			waitUntil(t, func() error {
 				index := peerIndex
 				if domains[0] == replicatedDomain {
 					index = n.waitUntilRedundant()
 				}
-				_, err := server.SetShutdown(t.Context(), n.machines[index].directory, notice)
+				_, err := relay.SetShutdown(t.Context(), n.machines[index].directory, notice)
 				return err
 			})
 		}
 		old, current := &testMailbox{Login: w.createAccount(domains[0])}, api.Credentials{}
 		w.fillMailbox(old, 1, 1000)
-		setShutdown(&server.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0), SuggestedRelays: domains[1:]})
+		setShutdown(&relay.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0), SuggestedRelays: domains[1:]})
 		waitUntil(t, func() error {
 			quotaLines, quotaErr := relaytest.RunIMAPCommands(t.Context(), w.network, old.Login, "GETQUOTAROOT INBOX")
 			link, err := relaytest.FetchSignUpLink(t.Context(), w.network, relaytest.FindMoveLink(quotaLines))

@@ -13,7 +13,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // release is an earlier release whose data this one opens.
@@ -118,10 +118,10 @@ func TestDisksOfThePreviousReleaseOpenAcrossCrashes(t *testing.T) {
 
 func testDisksOpenAcrossCrashes(t *testing.T, previous release) {
 	n := newLocalNetwork(t)
-	files, err := server.Grow(t.Context(), n.machines[0].directory, n.listClusterAddresses())
+	files, err := relay.Grow(t.Context(), n.machines[0].directory, n.listClusterAddresses())
 	requireNoError(t, err)
 	for index, file := range files {
-		_, err := server.Join(n.machines[index+1].directory, file, n.machines[index+1].configure)
+		_, err := relay.Join(n.machines[index+1].directory, file, n.machines[index+1].configure)
 		requireNoError(t, err)
 	}
 	directory, boxes := extractFixture(t, previous)
@@ -155,7 +155,7 @@ func (n *testNetwork) crashDuringConversion() {
 		_ = member.process.Wait() // It crashes.
 		member.process = nil
 	}
-	if count := n.countCrashes(); count != server.NodeCount {
+	if count := n.countCrashes(); count != relay.NodeCount {
 		n.t.Fatalf("%d nodes have crashed, expected all", count)
 	}
 }
@@ -181,12 +181,12 @@ func (n *testNetwork) removeUnknownOptions(member *machine) {
 	n.runCommand(template, "relay", "init", "--domain", peerDomain, "--network", n.networkFile)
 	var configs [2]map[string]any
 	for index, directory := range []string{template.directory, member.directory} {
-		text, err := os.ReadFile(filepath.Join(directory, server.ConfigFileName))
+		text, err := os.ReadFile(filepath.Join(directory, relay.ConfigFileName))
 		requireNoError(n.t, errors.Join(err, toml.Unmarshal(text, &configs[index])))
 	}
 	keepKnownKeys(configs[1], configs[0])
 	text, err := toml.Marshal(configs[1])
-	requireNoError(n.t, errors.Join(err, os.WriteFile(filepath.Join(member.directory, server.ConfigFileName), text, 0o600)))
+	requireNoError(n.t, errors.Join(err, os.WriteFile(filepath.Join(member.directory, relay.ConfigFileName), text, 0o600)))
 }
 
 func keepKnownKeys(table, known map[string]any) {

@@ -12,14 +12,14 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/mailauth"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/relay/witness"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
 // waitForGenerationAbove returns the generation of the replicated relay that its witness, the peer relay, has.
 func (n *testNetwork) waitForGenerationAbove(client *api.Client, previous uint64) (generation uint64) {
-	config, err := server.LoadConfig(n.machines[0].directory)
+	config, err := relay.LoadConfig(n.machines[0].directory)
 	requireNoError(n.t, err)
 	keyPEM, err := os.ReadFile(filepath.Join(config.Directory, config.DKIM.KeyFile))
 	requireNoError(n.t, err)
@@ -38,7 +38,7 @@ func (n *testNetwork) waitForGenerationAbove(client *api.Client, previous uint64
 
 func TestThreeNodesSkipUIDsOnlyAfterTheRollbackOfAll(t *testing.T) {
 	n := startThreeNodes(t)
-	load, nodes, copies := newWorkload(t, n.networkFile), n.machines[:server.NodeCount], t.TempDir()
+	load, nodes, copies := newWorkload(t, n.networkFile), n.machines[:relay.NodeCount], t.TempDir()
 	login, generation := load.createAccount(replicatedDomain), n.waitForGenerationAbove(load.api, 0)
 	restartNodes := func(editStore func(storeDirectory, copyDirectory string) error) (cursor api.DeviceCursor) {
 		for _, member := range nodes {

@@ -11,7 +11,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -59,7 +59,7 @@ func TestCrashDuringLookupStillReachesMovedContact(t *testing.T) {
 func TestCrashDuringBacklogOrRetirementForwardsEachMessageOnce(t *testing.T) {
 	const messageCount = 140 // The backlog takes two batches.
 	runForEachPoint(t, []string{"relay.drain.between-backlog-batches", "relay.drain.after-retirement"}, func(t *testing.T, point string) {
-		c := newCrashTest(t, point, 1, func(config *server.Config) { config.Retention.Drain = server.Duration(time.Second) })
+		c := newCrashTest(t, point, 1, func(config *relay.Config) { config.Retention.Drain = relay.Duration(time.Second) })
 		relays := api.NewClient(c.network.NewHTTPTransport())
 		sender, oldLogin, newLogin := c.createAccount("sender@relay1.test"), c.createAccount("user@relay1.test"), c.createAccount("user@relay2.test")
 		for range messageCount {
@@ -86,11 +86,11 @@ func TestCrashDuringShutdownMailingNotifiesOnce(t *testing.T) {
 	t.Parallel()
 	c := newCrashTest(t, "relay.shutdown.after-page", 1, nil)
 	login := c.createAccount("user@relay1.test")
-	notice := &server.ShutdownNotice{Date: time.Now().AddDate(0, 2, 0)}
+	notice := &relay.ShutdownNotice{Date: time.Now().AddDate(0, 2, 0)}
 	defer c.superviseRelays()()
 	waitUntil(t, func() error {
 		// The process may die before it replies. The same notice starts no second mailing.
-		_, err := server.SetShutdown(t.Context(), c.relays.ListNodes("relay1.test")[0].Directory(), notice)
+		_, err := relay.SetShutdown(t.Context(), c.relays.ListNodes("relay1.test")[0].Directory(), notice)
 		// A process that has logged the crash point can still answer for a moment.
 		if _, afterCrash, _ := strings.Cut(c.readLog("relay1.test"), crashpoint.LogPrefix); !strings.Contains(afterCrash, "Serving ") {
 			return errors.Join(errors.New("no process has started after the crash point"), err)

@@ -13,9 +13,9 @@ import (
 
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/relay"
 )
 
 const (
@@ -76,7 +76,7 @@ type crashTest struct {
 }
 
 // newCrashTest starts three relays. configure may be nil.
-func newCrashTest(t *testing.T, point string, timeScale float64, configure func(*server.Config)) *crashTest {
+func newCrashTest(t *testing.T, point string, timeScale float64, configure func(*relay.Config)) *crashTest {
 	c := &crashTest{t: t, point: point, environment: []string{crashpoint.EnvironmentVariable + "=" + point}, domains: localnet.ListDomains(3)}
 	var err error
 	c.relays, err = localnet.Create(t.Context(), localnet.Options{

@@ -14,7 +14,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -23,8 +23,8 @@ func TestCrashDuringAMoveLinkForwardsEachMessageOnce(t *testing.T) {
 		c := newCrashTest(t, point, 1, nil)
 		sender, old := c.createAccount("sender@relay1.test"), c.createAccount("user@relay1.test")
 		requireNoError(t, relaytest.SubmitMail(t.Context(), c.network, sender, relaytest.NewMail(t, sender.Address), old.Address))
-		notice := &server.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0), SuggestedRelays: []string{"relay2.test"}}
-		_, err := server.SetShutdown(t.Context(), c.relays.ListNodes("relay1.test")[0].Directory(), notice)
+		notice := &relay.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0), SuggestedRelays: []string{"relay2.test"}}
+		_, err := relay.SetShutdown(t.Context(), c.relays.ListNodes("relay1.test")[0].Directory(), notice)
 		requireNoError(t, err)
 		quotaLines, err := relaytest.RunIMAPCommands(t.Context(), c.network, old, "GETQUOTAROOT INBOX")
 		requireNoError(t, err)
@@ -57,7 +57,7 @@ func TestCrashDuringAMoveLinkForwardsEachMessageOnce(t *testing.T) {
 func TestRelayBecomesMinimalAtTheEndOfItsShutdown(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
-	_, err := relays.Server(0).SetShutdown(t.Context(), &server.ShutdownNotice{Date: time.Now().Add(2 * time.Hour)})
+	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().Add(2 * time.Hour)})
 	requireNoError(t, err)
 	relays.Stop(0)
 	file, err := network.ReadFile(relays.NetworkFile())
@@ -66,21 +66,21 @@ func TestRelayBecomesMinimalAtTheEndOfItsShutdown(t *testing.T) {
 	directory, networkFile := relays.Config(0).Directory, filepath.Join(t.TempDir(), "network.json")
 	requireNoError(t, file.Write(networkFile))
 	// The first attempt fails for this directory.
-	obstacle := filepath.Join(directory, server.OriginalDirectoryName)
+	obstacle := filepath.Join(directory, relay.OriginalDirectoryName)
 	requireNoError(t, os.Mkdir(obstacle, 0o700))
 	process := exec.Command(executable, "relay", "run", "--dir", directory, "--network", networkFile)
 	process.Stderr = t.Output()
 	requireNoError(t, process.Start())
 	defer func() { requireNoError(t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait())) }()
 	waitUntil(t, func() error {
-		if status, err := server.GetFullStatus(t.Context(), directory); !strings.Contains(strings.Join(status.Problems, "\n"), "could not become a minimal one") {
+		if status, err := relay.GetFullStatus(t.Context(), directory); !strings.Contains(strings.Join(status.Problems, "\n"), "could not become a minimal one") {
 			return errors.Join(fmt.Errorf("the problems are %q, expected the failed minimization", status.Problems), err)
 		}
 		return nil
 	})
 	requireNoError(t, os.Remove(obstacle))
 	waitUntil(t, func() error {
-		if status, err := server.GetStatus(t.Context(), directory); err != nil || !status.IsMinimal {
+		if status, err := relay.GetStatus(t.Context(), directory); err != nil || !status.IsMinimal {
 			return errors.Join(errors.New("the relay is not minimal"), err)
 		}
 		return nil
@@ -96,7 +96,7 @@ func TestCrashDuringMinimizationInPlaceLeavesAMinimalRelay(t *testing.T) {
 		relays := relaytest.Start(t, 1, relaytest.Options{})
 		login, directory := relays.CreateAccount(0), relays.Config(0).Directory
 		requireNoError(t, relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address))
-		_, err := relays.Server(0).SetShutdown(t.Context(), &server.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0)})
+		_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0)})
 		requireNoError(t, err)
 		relays.WaitUntilSettled()
 		minimize := []string{"relay", "minimize", "--dir", directory}
@@ -107,16 +107,16 @@ func TestCrashDuringMinimizationInPlaceLeavesAMinimalRelay(t *testing.T) {
 		if output, _ := command.CombinedOutput(); !strings.Contains(string(output), crashpoint.LogPrefix) {
 			t.Fatalf("the command has not reached the crash point: %s", output)
 		}
-		if _, err := server.Start(t.Context(), relays.Config(0), server.Options{Network: relays.Network()}); err == nil {
+		if _, err := relay.Start(t.Context(), relays.Config(0), relay.Options{Network: relays.Network()}); err == nil {
 			t.Fatal("a relay starts before the minimization is complete")
 		}
 
 		requireOutput(t, minimize, false, "minimal already")
-		requireOutput(t, []string{"relay", "run", "--dir", filepath.Join(directory, server.OriginalDirectoryName), "--network", relays.NetworkFile()}, false, "has replaced the relay")
-		loaded, err := server.LoadConfig(directory)
+		requireOutput(t, []string{"relay", "run", "--dir", filepath.Join(directory, relay.OriginalDirectoryName), "--network", relays.NetworkFile()}, false, "has replaced the relay")
+		loaded, err := relay.LoadConfig(directory)
 		requireNoError(t, err)
-		relays.Reconfigure(0, func(config *server.Config) { *config = loaded })
-		if messageCount := len(relays.FetchMail(login)); !relays.GetStatus(0).IsMinimal || messageCount != 2 || loaded.Retention.IdleAccount < server.Duration(3000*24*time.Hour) {
+		relays.Reconfigure(0, func(config *relay.Config) { *config = loaded })
+		if messageCount := len(relays.FetchMail(login)); !relays.GetStatus(0).IsMinimal || messageCount != 2 || loaded.Retention.IdleAccount < relay.Duration(3000*24*time.Hour) {
 			t.Errorf("the mailbox has %d messages and the retention is %+v, expected a minimal relay with the chat and the notice", messageCount, loaded.Retention)
 		}
 	})

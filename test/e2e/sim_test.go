@@ -12,8 +12,8 @@ import (
 
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/report"
+	"example.org/vostok/relay"
 )
 
 func runSimUp(t *testing.T, directory string, flags ...string) network.File {
@@ -49,8 +49,8 @@ func TestSimUpRestartsKilledRelayAndDownStopsAll(t *testing.T) {
 		t.Errorf("'sim down' printed %q, error %v", output, err)
 	}
 	for _, node := range after.Relays {
-		if _, err := server.GetStatus(t.Context(), filepath.Join(directory, node.Domain)); !errors.Is(err, server.ErrNotRunning) {
-			t.Errorf("status error of %s is %v after 'sim down', expected %v", node.Domain, err, server.ErrNotRunning)
+		if _, err := relay.GetStatus(t.Context(), filepath.Join(directory, node.Domain)); !errors.Is(err, relay.ErrNotRunning) {
+			t.Errorf("status error of %s is %v after 'sim down', expected %v", node.Domain, err, relay.ErrNotRunning)
 		}
 	}
 }

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/relay"
 )
 
 // The users' relays. offlineDomain is down before the upgrade, so that mail for it is queued.
@@ -113,7 +113,7 @@ func (u *upgradeTest) createUser(name, domain string) *profile {
 	return created
 }
 
-func (u *upgradeTest) getRelayStatus(domain string) (status server.Status) {
+func (u *upgradeTest) getRelayStatus(domain string) (status relay.Status) {
 	// The command fails while the relay reports a problem, such as an unreachable destination.
 	output, _ := runProgram(u.t, u.program, nil, "relay", "status", "--json", "--dir", filepath.Join(u.directory, domain))
 	requireNoError(u.t, json.Unmarshal(output, &status))

@@ -25,10 +25,10 @@ import (
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -71,7 +71,7 @@ type testRelay struct {
 func startRelay(b *testing.B, accountCount, updateCount int, replicated ...string) *testRelay {
 	processes, err := localnet.Create(b.Context(), localnet.Options{
 		Directory: b.TempDir(), Executable: executable, Domains: []string{domain}, Replicated: replicated,
-		Seed: func(ctx context.Context, config server.Config) error {
+		Seed: func(ctx context.Context, config relay.Config) error {
 			database, err := store.Open(filepath.Join(config.Directory, "store"), store.Options{})
 			if err != nil {
 				return err

@@ -20,9 +20,9 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/internal/testnet/stock"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -163,7 +163,7 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	writePasswordFile(t, mailboxesDirectory, bob.login)
 	keyFile := filepath.Join(t.TempDir(), "opendkim.private")
 	requireNoError(t, os.Symlink(filepath.Join(mailboxesDirectory, "../dkim.pem"), keyFile))
-	var summary server.ImportSummary
+	var summary relay.ImportSummary
 	admin.runCommand(&summary, "import", "--dkim-key", keyFile, mailboxesDirectory)
 	sendToStock("before the last import")
 	requireNoError(t, old.Stop())
@@ -177,7 +177,7 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	bob.waitForTexts(bobToAlice, "fetched from Dovecot", "before the first import", "before the last import", "after the switch")
 
 	// The operator announces the shutdown. Alice has added a relay before she subscribes.
-	var announced server.ShutdownResult
+	var announced relay.ShutdownResult
 	admin.runCommand(&announced, "shutdown", "--date", "2099-03-04")
 	alice.addTransport(findNode(t, relays, relays.Domain(1)))
 	aliceToRelay, bobToRelay := alice.subscribeToNotices(), bob.subscribeToNotices()
@@ -202,9 +202,9 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	carol.sendText(carolToBob, "to the old address")
 	_, bobToCarol := bob.importCard(carol.exportCard())
 	bob.waitForTexts(bobToCarol, "to the old address")
-	var status server.Status
+	var status relay.Status
 	relays.WaitUntil("the old relay is settled", func() bool {
-		status = server.Status{}
+		status = relay.Status{}
 		admin.runCommand(&status, "status")
 		return status.IsSettled()
 	})
@@ -240,17 +240,17 @@ func TestDeltaChatUserWhoReturnsFindsTheNoticeOnAMinimalRelay(t *testing.T) {
 	bob.callMethod(nil, "stop_io")
 	alice.submitText(aliceToBob, "never fetched")
 	relays.WaitUntilSettled()
-	result, err := relays.Server(0).SetShutdown(t.Context(), &server.ShutdownNotice{Date: time.Now().Add(time.Hour), SuggestedRelays: []string{relays.Domain(1)}})
+	result, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().Add(time.Hour), SuggestedRelays: []string{relays.Domain(1)}})
 	requireNoError(t, err)
 	relays.Stop(0)
 	target := filepath.Join(t.TempDir(), "minimal")
-	summary, err := server.Minimize(t.Context(), relays.Config(0).Directory, target, server.MinimizeOptions{})
+	summary, err := relay.Minimize(t.Context(), relays.Config(0).Directory, target, relay.MinimizeOptions{})
 	if err != nil || summary.Accounts != 1 || summary.Messages == 0 {
 		t.Fatalf("summary is %+v with error %v, expected 1 account with mail", summary, err)
 	}
-	loaded, err := server.LoadConfig(target)
+	loaded, err := relay.LoadConfig(target)
 	requireNoError(t, err)
-	relays.Reconfigure(0, func(config *server.Config) { *config = loaded })
+	relays.Reconfigure(0, func(config *relay.Config) { *config = loaded })
 	relays.Clock().Jump(400 * 24 * time.Hour)
 	bob.callMethod(nil, "start_io")
 	bob.waitForTexts(chatID, notice.FormatConfirmation(bob.login.Address, nil), notice.FormatClosed("relay1.test", result.Notice))

@@ -10,7 +10,6 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -19,7 +18,7 @@ import (
 // without the DKIM records of the third.
 func startNetworkWithLapsingDomain(t *testing.T) (relays *relaytest.Network, withdrawKeys func()) {
 	var lapsed *network.Network
-	relays = relaytest.Start(t, 3, relaytest.Options{ConfigureOptions: func(_ int, options *server.Options) {
+	relays = relaytest.Start(t, 3, relaytest.Options{ConfigureOptions: func(_ int, options *relay.Options) {
 		if lapsed != nil {
 			options.Network = lapsed
 		}

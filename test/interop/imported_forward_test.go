@@ -9,7 +9,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -36,7 +36,7 @@ func TestDeltaChatShowsForwardedImportedChatOnce(t *testing.T) {
 	requireNoError(t, os.CopyFS(filepath.Join(source, imported.Address.String()), files))
 	relays.Stop(0)
 	relays.Stop(1)
-	_, err := server.Import(t.Context(), relays.Config(1).Directory, server.ImportOptions{MailboxesDirectory: source})
+	_, err := relay.Import(t.Context(), relays.Config(1).Directory, relay.ImportOptions{MailboxesDirectory: source})
 	requireNoError(t, err)
 	relays.Restart(1)
 	target := bob.addTransport(findNode(t, relays, relays.Domain(2)))

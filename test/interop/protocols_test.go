@@ -12,13 +12,13 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
 func startRelayWithAllPorts(t *testing.T) *relaytest.Network {
 	t.Parallel()
-	return relaytest.Start(t, 1, relaytest.Options{Configure: func(config *server.Config) {
+	return relaytest.Start(t, 1, relaytest.Options{Configure: func(config *relay.Config) {
 		config.Listen.SubmissionSTARTTLS = "127.0.0.1:0"
 		config.Apps.Comment, config.Apps.AdminContact = "Relay of the test suite", "mailto:operator@relay1.test"
 	}})

@@ -11,7 +11,7 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 type transportFunc func(*http.Request) (*http.Response, error)
@@ -44,7 +44,7 @@ func TestMoveOffAStockRelayRepeatsNoEarlierChat(t *testing.T) {
 	moved := bob.moveNow(1)
 	countMessages := func() int {
 		n.waitUntilAllSettled()
-		account, err := n.Server(1).ManageAccount(t.Context(), server.AccountRequest{Action: server.AccountShow, Address: moved.Addresses[0].String()})
+		account, err := n.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountShow, Address: moved.Addresses[0].String()})
 		requireNoError(t, err)
 		return account.Messages
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -24,7 +24,7 @@ func TestAppsGetLaterMailAndThenTheUnreadableMessage(t *testing.T) {
 		}
 		return nil
 	}))
-	relays := relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(_ int, options *server.Options) { options.FS = fileSystem }})
+	relays := relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(_ int, options *relay.Options) { options.FS = fileSystem }})
 	sender, alice, bob := newDeltaChatUser(t, relays, 1, "Sender"), newVostokUser(t, relays, 0, "Alice"), newDeltaChatUser(t, relays, 0, "Bob")
 	_, toAlice := sender.importCard(alice.exportCard())
 	_, toBob := sender.importCard(bob.exportCard())

@@ -9,7 +9,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func (d *testDevice) expectStates(expected ...chat.MessageState) {
@@ -105,7 +105,7 @@ func TestCancelledMessageBringsItsGroup(t *testing.T) {
 func TestRefusedMessageStaysFailedAfterABlock(t *testing.T) {
 	relays, laptop, bob := startChat(t, 2)
 	phone := laptop.linkSibling()
-	_, err := relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Action: server.AccountBan, Address: bob.getFirstLogin().Address.String()})
+	_, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountBan, Address: bob.getFirstLogin().Address.String()})
 	requireNoError(t, err)
 	laptop.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	relays.WaitUntil("the refusal", func() bool {

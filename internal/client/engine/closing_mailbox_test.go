@@ -9,7 +9,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func TestFailuresAfterTheLoginGiveUpNoClosingMailbox(t *testing.T) {
@@ -38,11 +38,11 @@ func TestFailuresAfterTheLoginGiveUpNoClosingMailbox(t *testing.T) {
 func TestAddressThatWasSuspendedFor30DaysIsFetched(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	former := bob.getFirstLogin().Address
-	applyAction := func(action server.AccountAction) {
-		_, err := relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: action})
+	applyAction := func(action relay.AccountAction) {
+		_, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: action})
 		requireNoError(t, err)
 	}
-	applyAction(server.AccountSuspend)
+	applyAction(relay.AccountSuspend)
 	alice.sendText(bob, "during the suspension", chat.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	bob.moveTo(2)
@@ -50,7 +50,7 @@ func TestAddressThatWasSuspendedFor30DaysIsFetched(t *testing.T) {
 		relays.Clock().Jump(6 * 24 * time.Hour)
 		syncDevices(bob)
 	}
-	applyAction(server.AccountResume)
+	applyAction(relay.AccountResume)
 	bob.syncAndExpectInbox("during the suspension")
 }
 

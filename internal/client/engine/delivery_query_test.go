@@ -18,7 +18,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/dsn"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // queryRecorder records the IDs that a device asks about.
@@ -139,7 +139,7 @@ func TestMessageInTheQueueStaysUnconfirmedAfterABlock(t *testing.T) {
 func TestMessageThatIsTooLargeForOneRelayGoesThroughTheOther(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	phone := alice.linkSibling()
-	relays.Reconfigure(2, func(config *server.Config) { config.Limits.MessageBytes = 1 << 20 })
+	relays.Reconfigure(2, func(config *relay.Config) { config.Limits.MessageBytes = 1 << 20 })
 	_, err := alice.AddAddress(t.Context(), relays.Domain(2))
 	requireNoError(t, err)
 	file := &chat.File{Name: "file", Data: make([]byte, 2<<20)}
@@ -155,7 +155,7 @@ func TestMessageThatIsTooLargeForOneRelayGoesThroughTheOther(t *testing.T) {
 
 func TestMessageThatIsTooLargeForAllRelaysGoesThroughALaterOne(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
-	relays.Reconfigure(0, func(config *server.Config) { config.Limits.MessageBytes = 1 << 20 })
+	relays.Reconfigure(0, func(config *relay.Config) { config.Limits.MessageBytes = 1 << 20 })
 	file := &chat.File{Name: "file", Data: make([]byte, 2<<20)}
 	_, _ = rand.Read(file.Data)
 	if sent := alice.sendAndGetMessage(chat.Draft{Contact: bob.Fingerprint(), Text: "1", File: file}); sent.State != chat.MessageStateFailed || !strings.Contains(sent.Failure, "5.3.4") {

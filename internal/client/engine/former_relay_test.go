@@ -12,7 +12,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/knownissue"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -25,7 +25,7 @@ func TestDeviceRetiresItsFormerAddressAgainAfterARestore(t *testing.T) {
 			relays, alice, bob := startChat(t, 3)
 			former, directory := bob.getFirstLogin().Address, relays.Config(1).Directory
 			var archive bytes.Buffer
-			_, err := server.Backup(t.Context(), directory, &archive)
+			_, err := relay.Backup(t.Context(), directory, &archive)
 			requireNoError(t, err)
 			bob.moveTo(2)
 			relays.WaitUntil("the device has stopped fetching the former address", func() bool {
@@ -39,14 +39,14 @@ func TestDeviceRetiresItsFormerAddressAgainAfterARestore(t *testing.T) {
 			}
 			relays.Stop(1)
 			requireNoError(t, os.RemoveAll(directory))
-			_, err = server.Restore(t.Context(), directory, &archive)
+			_, err = relay.Restore(t.Context(), directory, &archive)
 			requireNoError(t, err)
 			relays.Restart(1)
 			// Alice has not read the update.
 			alice.sendText(bob, "after the restore", chat.MessageStateSubmitted)
 			relays.WaitUntilSettled()
-			getState := func() server.AccountInfo {
-				info, err := relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: server.AccountShow})
+			getState := func() relay.AccountInfo {
+				info, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: relay.AccountShow})
 				requireNoError(t, err)
 				return info
 			}
@@ -95,7 +95,7 @@ func TestLaterOwnerOfAFormerDomainGetsNoList(t *testing.T) {
 // requireNoLogin fails if relay 1, which creates an account at its first login, has got the password of former.
 func requireNoLogin(t *testing.T, relays *relaytest.Network, former profile.Address) {
 	t.Helper()
-	if info, err := relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: server.AccountShow}); err == nil {
+	if info, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: relay.AccountShow}); err == nil {
 		t.Errorf("the later owner has the account %+v, expected no login", info)
 	}
 }
@@ -104,7 +104,7 @@ func requireNoLogin(t *testing.T, relays *relaytest.Network, former profile.Addr
 func restartWithEmptyStore(t *testing.T, relays *relaytest.Network, relayIndex int) {
 	t.Helper()
 	directory := relays.Config(relayIndex).Directory
-	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "store")), os.RemoveAll(filepath.Join(directory, server.StoreMarkerName))))
+	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "store")), os.RemoveAll(filepath.Join(directory, relay.StoreMarkerName))))
 	relays.Restart(relayIndex)
 }
 
@@ -183,7 +183,7 @@ func TestKnownIssueLaterOwnerGetsThePasswordIfNoProofIsPossible(t *testing.T) {
 				_ = device.Sync(t.Context()) // It fails at a stopped relay.
 				relays.Clock().Jump(time.Hour)
 			}
-			_, err := relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: server.AccountShow})
+			_, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: relay.AccountShow})
 			knownissue.ExpectFailure(t, err != nil, "the later owner has the account %s, expected no login", former)
 		})
 	}

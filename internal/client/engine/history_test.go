@@ -11,7 +11,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func TestSiblingGetsHistoryPastTheLimitsOfOneMail(t *testing.T) {
@@ -39,7 +39,7 @@ func TestSiblingGetsHistoryPastTheSizeLimitOfTheRelay(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			relays, laptop, bob := startChat(t, 2)
-			relays.Reconfigure(0, func(config *server.Config) { config.Limits.MessageBytes = int64(test.limit) })
+			relays.Reconfigure(0, func(config *relay.Config) { config.Limits.MessageBytes = int64(test.limit) })
 			if !laptop.transferHistory(bob, [][]pgpmime.Attachment{{{FileName: "large", Data: generateIncompressibleData(test.fileSize)}}}) {
 				t.Error("the sibling lacks the file")
 			}

@@ -12,7 +12,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -43,7 +43,7 @@ func (r *signUpRefuser) RoundTrip(request *http.Request) (*http.Response, error)
 func startWithPartners(t *testing.T, relayCount int, partners ...string) (*relaytest.Network, *testDevice) {
 	relays := relaytest.Start(t, relayCount, relaytest.Options{})
 	alice := createTestDevice(t, relays, 0)
-	relays.Reconfigure(0, func(config *server.Config) { config.PartnerRelays = partners })
+	relays.Reconfigure(0, func(config *relay.Config) { config.PartnerRelays = partners })
 	relays.Clock().Jump(25 * time.Hour)
 	syncDevices(alice)
 	return relays, alice
@@ -116,8 +116,8 @@ func TestNoRelayIsSelectedFromThePublicListOrAfterItWasLeft(t *testing.T) {
 func TestRelaysAreListedWithCapacityAndClosingDateAlsoAfterTheOwnHasDied(t *testing.T) {
 	t.Parallel()
 	relays, alice := startWithPartners(t, 4, "relay3.test")
-	relays.Reconfigure(1, func(config *server.Config) { config.Limits.Accounts = 7 })
-	relays.Reconfigure(3, func(config *server.Config) { config.Limits.Accounts = 9 })
+	relays.Reconfigure(1, func(config *relay.Config) { config.Limits.Accounts = 7 })
+	relays.Reconfigure(3, func(config *relay.Config) { config.Limits.Accounts = 9 })
 	relays.Stop(2)
 	announceClosing(t, relays, 0, "relay2.test")
 	relays.WaitUntil("the notice has arrived", func() bool {

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func TestBlockClearsAFailureThatASiblingHasRepaired(t *testing.T) {
 	relays, laptop, bob := startChat(t, 2)
 	phone := laptop.linkSibling()
-	request := server.AccountRequest{Action: server.AccountBan, Address: bob.getFirstLogin().Address.String()}
+	request := relay.AccountRequest{Action: relay.AccountBan, Address: bob.getFirstLogin().Address.String()}
 	_, err := relays.Server(1).ManageAccount(t.Context(), request)
 	requireNoError(t, err)
 	laptop.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
@@ -19,7 +19,7 @@ func TestBlockClearsAFailureThatASiblingHasRepaired(t *testing.T) {
 		syncInTurn(laptop, phone)
 		return len(listEvents[chat.MessageFailed](laptop)) > 0 && len(listEvents[chat.MessageFailed](phone)) > 0
 	})
-	request.Action = server.AccountResume
+	request.Action = relay.AccountResume
 	_, err = relays.Server(1).ManageAccount(t.Context(), request)
 	requireNoError(t, err)
 	relays.Clock().Jump(15 * time.Minute)

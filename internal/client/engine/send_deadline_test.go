@@ -15,8 +15,8 @@ import (
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -124,7 +124,7 @@ func TestFastSiblingResendsUntilTheRelaysDeadline(t *testing.T) {
 				former := bob.getFirstLogin().Address
 				_, err := bob.Move(t.Context(), relays.Domain(2), move.Options{Now: true, RetireLocator: true})
 				requireNoError(t, err)
-				_, err = relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Action: server.AccountDelete, Address: former.String()})
+				_, err = relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountDelete, Address: former.String()})
 				requireNoError(t, err)
 				_, err = alice.Send(t.Context(), bob.Fingerprint(), "2")
 				requireNoError(t, err)

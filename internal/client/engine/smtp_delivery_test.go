@@ -9,7 +9,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -36,7 +36,7 @@ func TestSiblingRepeatsChatThatWentOverSMTPOnlyAfterARollback(t *testing.T) {
 		t.Run(fault, func(t *testing.T) {
 			t.Parallel()
 			var isBlocked atomic.Bool
-			relays := relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(_ int, options *server.Options) {
+			relays := relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(_ int, options *relay.Options) {
 				options.Listeners[network.HTTPS] = blockedListener{options.Listeners[network.HTTPS], &isBlocked}
 			}})
 			alice, bob := createTestDevice(t, relays, 1), createTestDevice(t, relays, 0)

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/simtest"
+	"example.org/vostok/relay"
 )
 
 // hasAccount is for an erased relay, which stands for a later owner of the domain. It creates an account at any login.
-func hasAccount(t *testing.T, w *simtest.World, relay string, former address.Address) bool {
-	_, err := w.GetServer(relay).ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: server.AccountShow})
+func hasAccount(t *testing.T, w *simtest.World, domain string, former address.Address) bool {
+	_, err := w.GetServer(domain).ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: relay.AccountShow})
 	return err == nil
 }
 

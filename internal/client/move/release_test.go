@@ -11,8 +11,8 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/check"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/simtest"
+	"example.org/vostok/relay"
 )
 
 // network gives alice three record relays on which nobody has an address, among others.
@@ -348,7 +348,7 @@ func TestRefusalOfARecordRelayReachesTheUser(t *testing.T) {
 	const schedule = "relay old\nrelay new\nrelay other\nuser alice old offline\nuser dave old offline\nuser bob other\n" +
 		"user erin old offline\ncontacts bob alice dave erin\n0s move dave new\n90m move erin new\n3h move alice new"
 	runStrictly(t, schedule, simtest.Options{
-		ConfigureRelay: func(config *server.Config) { config.Records.QuotaBytes = 4000 },
+		ConfigureRelay: func(config *relay.Config) { config.Records.QuotaBytes = 4000 },
 		Script: func(w *simtest.World) {
 			time.Sleep(3*time.Hour + time.Minute)
 			if problem := getStatus(t, w, "alice").Problem; !strings.Contains(problem, "refuses your records") || !strings.Contains(problem, "quota") {

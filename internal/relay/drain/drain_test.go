@@ -10,7 +10,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/drainorder"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -247,7 +247,7 @@ func TestNewRelayDiesBeforeAndAfterTheDrainEnds(t *testing.T) {
 func TestFullMailboxesDelayMailAndLoseNone(t *testing.T) {
 	f := newFixture(t)
 	for index := range 3 {
-		f.Reconfigure(index, func(config *server.Config) {
+		f.Reconfigure(index, func(config *relay.Config) {
 			config.Limits.ChatQuotaBytes = int64(len(relaytest.NewMail(t, f.sender.Address))) * 7 / 2
 		})
 	}

@@ -12,7 +12,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/relay/drain"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -31,7 +31,7 @@ func (f *fixture) getCensus() drain.Census {
 }
 
 func (f *fixture) setForward(owner api.Credentials, forwardTo address.Address) error {
-	_, err := f.Server(0).SetForward(f.t.Context(), server.Forward{Address: owner.Address.String(), ForwardTo: []string{forwardTo.String()}})
+	_, err := f.Server(0).SetForward(f.t.Context(), relay.Forward{Address: owner.Address.String(), ForwardTo: []string{forwardTo.String()}})
 	return err
 }
 
@@ -48,7 +48,7 @@ func TestForwardedCopiesDoNotFillTheOldMailbox(t *testing.T) {
 	for name, hasDevice := range map[string]bool{"no device": false, "sleeping device": true} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.Reconfigure(0, func(config *server.Config) {
+			f.Reconfigure(0, func(config *relay.Config) {
 				config.Limits.ChatQuotaBytes = 5 * int64(len(relaytest.NewMail(t, f.sender.Address)))
 			})
 			if hasDevice {
@@ -69,7 +69,7 @@ func TestForwardedCopiesDoNotFillTheOldMailbox(t *testing.T) {
 func TestFailingForwardIsReportedAndLosesNoMail(t *testing.T) {
 	f := newFixture(t)
 	f.sender = f.CreateAccount(0)
-	f.Reconfigure(0, func(config *server.Config) {
+	f.Reconfigure(0, func(config *relay.Config) {
 		config.Limits.ChatQuotaBytes = int64(len(relaytest.NewMail(t, f.sender.Address))) * 5 / 2
 	})
 	if err := f.setForward(f.first, "mistyped@relay1.test"); err == nil || !strings.Contains(err.Error(), "does not receive mail") {
@@ -113,7 +113,7 @@ func TestWrongClockAtStartEndsNoDrain(t *testing.T) {
 func TestLongerDurationExtendsRunningDrainsAndForwardRevivesRetiredAddress(t *testing.T) {
 	f := newFixture(t)
 	f.startDrain(f.first, 1, f.second.Address)
-	f.Reconfigure(0, func(config *server.Config) { config.Retention.Drain = server.Duration(60 * day) })
+	f.Reconfigure(0, func(config *relay.Config) { config.Retention.Drain = relay.Duration(60 * day) })
 	f.Clock().Jump(45 * day)
 	messages := f.sendMail(f.first, 1)
 	f.requireMail(messages, f.second)
@@ -126,14 +126,14 @@ func TestLongerDurationExtendsRunningDrainsAndForwardRevivesRetiredAddress(t *te
 func TestClosingRelayConfirmsChatOnlyOnceItCanHandItOver(t *testing.T) {
 	f := newFixture(t)
 	mover := f.CreateAccount(0)
-	_, err := f.Server(0).SetShutdown(t.Context(), &server.ShutdownNotice{Date: f.Clock().Now().Add(60 * day)})
+	_, err := f.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: f.Clock().Now().Add(60 * day)})
 	f.requireNoError(err)
 	f.WaitUntilSettled()
 	f.Clock().Jump(10 * day)
 	message := relaytest.NewMail(t, f.sender.Address)
 	f.requireNoError(f.SubmitMail(f.sender, message, f.first.Address, mover.Address))
 	f.WaitUntil("the sender's relay keeps both deliveries", func() bool {
-		return slices.ContainsFunc(f.GetStatus(1).Destinations, func(destination server.DestinationStatus) bool { return destination.DeferredDeliveries == 2 })
+		return slices.ContainsFunc(f.GetStatus(1).Destinations, func(destination relay.DestinationStatus) bool { return destination.DeferredDeliveries == 2 })
 	})
 	if census := f.getCensus(); census.DormantAccounts != 2 || census.UnfetchedMessages != 2 || census.Arrivals.Recent != 2 {
 		t.Fatalf("census is %+v, expected two dormant accounts with one new message each", census)

@@ -7,7 +7,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/drainorder"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -22,7 +22,7 @@ func TestMailWithAMalformedOrderIsForwarded(t *testing.T) {
 func TestOrderStartsTheDrainOfAFullMailbox(t *testing.T) {
 	f := newFixture(t)
 	f.sender = f.CreateAccount(0) // Its mail is delivered before the submission returns.
-	f.Reconfigure(0, func(config *server.Config) {
+	f.Reconfigure(0, func(config *relay.Config) {
 		config.Limits.ChatQuotaBytes = int64(len(relaytest.NewMail(t, f.sender.Address))) * 5 / 2
 	})
 	messages := f.sendMail(f.first, 2)

@@ -9,7 +9,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // BenchmarkImport imports one account per iteration; run it with -benchtime 350000x.
@@ -38,10 +38,10 @@ func BenchmarkImport(b *testing.B) {
 		writeFiles(b, source, address.Address(fmt.Sprintf("%09x@%s", uint32(index)*2654435761, mailboxtest.Domain)), files)
 		expectedCount += messageCount
 	}
-	config, err := server.Init(b.TempDir(), server.InitOptions{Domain: mailboxtest.Domain})
+	config, err := relay.Init(b.TempDir(), relay.InitOptions{Domain: mailboxtest.Domain})
 	requireNoError(b, err)
 	b.ResetTimer()
-	summary, err := server.Import(b.Context(), config.Directory, server.ImportOptions{MailboxesDirectory: source})
+	summary, err := relay.Import(b.Context(), config.Directory, relay.ImportOptions{MailboxesDirectory: source})
 	b.StopTimer()
 	if err != nil || summary.NewAccounts != b.N || summary.Messages != expectedCount || summary.ProblemCount > 0 {
 		b.Fatalf("summary is %+v with error %v, expected %d accounts and %d messages", summary, err, b.N, expectedCount)

@@ -23,8 +23,8 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/peer"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -53,7 +53,7 @@ func startMoveNetwork(t *testing.T) moveNetwork {
 }
 
 func (n moveNetwork) suggestRelays(domains ...string) {
-	_, err := n.Server(0).SetShutdown(n.t.Context(), &server.ShutdownNotice{Date: n.Clock().Now().Add(400 * day), SuggestedRelays: domains})
+	_, err := n.Server(0).SetShutdown(n.t.Context(), &relay.ShutdownNotice{Date: n.Clock().Now().Add(400 * day), SuggestedRelays: domains})
 	requireNoError(n.t, err)
 }
 
@@ -96,7 +96,7 @@ func (n moveNetwork) selectMailbox(login api.Credentials) {
 	n.runCommands(login, "SELECT INBOX", "NOOP")
 }
 
-func (n moveNetwork) manageAccount(request server.AccountRequest) server.AccountInfo {
+func (n moveNetwork) manageAccount(request relay.AccountRequest) relay.AccountInfo {
 	request.Address = n.old.Address.String()
 	info, err := n.Server(0).ManageAccount(n.t.Context(), request)
 	requireNoError(n.t, err)
@@ -104,7 +104,7 @@ func (n moveNetwork) manageAccount(request server.AccountRequest) server.Account
 }
 
 func (n moveNetwork) listTargets() []address.Address {
-	return n.manageAccount(server.AccountRequest{Action: server.AccountShow}).ForwardTo
+	return n.manageAccount(relay.AccountRequest{Action: relay.AccountShow}).ForwardTo
 }
 
 func (n moveNetwork) waitForTarget(login api.Credentials) {
@@ -189,7 +189,7 @@ func TestUsedTokenDoesNothing(t *testing.T) {
 
 func TestExpiredOrGuessedTokenDoesNothing(t *testing.T) {
 	n := startMoveNetwork(t)
-	_, err := n.Server(0).ManageAccount(t.Context(), server.AccountRequest{Action: server.AccountCreate, Address: "other@relay1.test"})
+	_, err := n.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountCreate, Address: "other@relay1.test"})
 	requireNoError(t, err)
 	url, link := n.getPageURL(), n.getSignUpLink()
 	code := url[strings.LastIndex(url, ".")+1:]
@@ -331,7 +331,7 @@ func TestMinimalRelayCountsAMoveAndStaysClosed(t *testing.T) {
 	if err := n.SubmitMail(n.old, relaytest.NewMail(t, n.old.Address), n.sender.Address); err == nil || !strings.Contains(err.Error(), "535") {
 		t.Errorf("a submission returned %v, expected a refused login", err)
 	}
-	if info := n.manageAccount(server.AccountRequest{Action: server.AccountShow}); info.State != "retired" {
+	if info := n.manageAccount(relay.AccountRequest{Action: relay.AccountShow}); info.State != "retired" {
 		t.Errorf("the address is %s, expected retired", info.State)
 	}
 }
@@ -346,14 +346,14 @@ func TestMinimizeDropsNoQueuedForwardOfALinkUser(t *testing.T) {
 	requireNoError(t, n.SubmitMail(n.sender, relaytest.NewMail(t, n.sender.Address), n.old.Address))
 	n.WaitUntil("the forward is queued", func() bool { return n.GetStatus(0).QueuedDeliveries > 0 })
 	n.Stop(0)
-	if _, err := server.MinimizeInPlace(t.Context(), n.Config(0).Directory, server.MinimizeOptions{}); !errors.Is(err, server.ErrQueueNotEmpty) {
-		t.Errorf("MinimizeInPlace returned %v, expected %v", err, server.ErrQueueNotEmpty)
+	if _, err := relay.MinimizeInPlace(t.Context(), n.Config(0).Directory, relay.MinimizeOptions{}); !errors.Is(err, relay.ErrQueueNotEmpty) {
+		t.Errorf("MinimizeInPlace returned %v, expected %v", err, relay.ErrQueueNotEmpty)
 	}
 }
 
 func TestPageGivesTheTokenOnlyToRelaysThatCanRedeemIt(t *testing.T) {
 	t.Parallel()
-	relays := relaytest.Start(t, 3, relaytest.Options{Configure: func(config *server.Config) {
+	relays := relaytest.Start(t, 3, relaytest.Options{Configure: func(config *relay.Config) {
 		if config.Domain == "relay3.test" {
 			config.Limits.Accounts = 0
 		}

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/relay/records"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -24,7 +24,7 @@ func TestOneKnownRelayLeadsToTheWholeListWithoutClosingOnes(t *testing.T) {
 	known := map[string]string{
 		"relay1.test": "relay2.test", "relay2.test": "relay1.test", "relay3.test": "relay2.test", "relay4.test": "relay3.test", "relay5.test": "relay1.test",
 	}
-	relays := relaytest.Start(t, len(known), relaytest.Options{Configure: func(config *server.Config) {
+	relays := relaytest.Start(t, len(known), relaytest.Options{Configure: func(config *relay.Config) {
 		config.Records.SuggestedRelays, config.Records.UsesPublicList = []string{known[config.Domain]}, config.Domain != "relay5.test"
 	}})
 	// Mail and record traffic put no relay on the list.
@@ -46,7 +46,7 @@ func TestOneKnownRelayLeadsToTheWholeListWithoutClosingOnes(t *testing.T) {
 	requireSuggestions(0, "relay2.test", "relay3.test", "relay4.test")
 	requireSuggestions(4, "relay1.test")
 
-	if _, err := relays.Server(2).SetShutdown(t.Context(), &server.ShutdownNotice{Date: relays.Clock().Now().AddDate(0, 2, 0)}); err != nil {
+	if _, err := relays.Server(2).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: relays.Clock().Now().AddDate(0, 2, 0)}); err != nil {
 		t.Fatal(err)
 	}
 	relays.WaitUntil("the closing relay is no longer suggested", func() bool { return len(listSuggestions(t, relays, 0)) == 2 })
@@ -70,7 +70,7 @@ func TestSuggestionsSpreadOverTheWholeList(t *testing.T) {
 	for letter := 'a'; letter <= 'z'; letter++ {
 		known = append(known, string(letter)+".test")
 	}
-	relays := relaytest.Start(t, 1, relaytest.Options{Configure: func(config *server.Config) { config.Records.SuggestedRelays = known }})
+	relays := relaytest.Start(t, 1, relaytest.Options{Configure: func(config *relay.Config) { config.Records.SuggestedRelays = known }})
 	seen := map[string]bool{}
 	for range 100 {
 		sample := listSuggestions(t, relays, 0)

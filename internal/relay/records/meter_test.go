@@ -16,8 +16,8 @@ import (
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/records"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -68,7 +68,7 @@ func TestLargeResultsNeedMemoryFromTheBudget(t *testing.T) {
 
 func TestSmallestRelayServesTheLargestResults(t *testing.T) {
 	f := newFixture(t, relaytest.Options{})
-	f.Reconfigure(0, func(config *server.Config) { config.Limits.MemoryBytes = 256 << 20 })
+	f.Reconfigure(0, func(config *relay.Config) { config.Limits.MemoryBytes = 256 << 20 })
 	writes, reads := buildLargestExchange(t)
 	_, writeErr := f.API().ExchangeRecords(t.Context(), f.login, writes)
 	results, err := f.API().ExchangeRecords(t.Context(), f.login, reads)

@@ -5,7 +5,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -28,7 +28,7 @@ func (f *fixture) writeRecord(login api.Credentials, seed [32]byte, sequence uin
 }
 
 func TestAccountsOfOneAddressStoreOnlyItsAllowance(t *testing.T) {
-	f := newFixture(t, relaytest.Options{Configure: func(config *server.Config) { config.Limits.ExemptNetworks = nil }})
+	f := newFixture(t, relaytest.Options{Configure: func(config *relay.Config) { config.Limits.ExemptNetworks = nil }})
 	const accountCount, accountLimit, clientLimit = 33, 4 << 20, 32 << 20
 	totalBytes := 0
 	for accountIndex := range byte(accountCount) {
@@ -49,7 +49,7 @@ func TestAccountsOfOneAddressStoreOnlyItsAllowance(t *testing.T) {
 }
 
 func TestLargeRecordsLeaveHalfOfTheQuotaToSmallOnes(t *testing.T) {
-	f := newFixture(t, relaytest.Options{Configure: func(config *server.Config) { config.Records.QuotaBytes = 1 << 20 }})
+	f := newFixture(t, relaytest.Options{Configure: func(config *relay.Config) { config.Records.QuotaBytes = 1 << 20 }})
 	largeCount := byte(0)
 	for f.writeRecord(f.login, [32]byte{1, largeCount}, 1, record.MaxPlaintextSize) == "" {
 		largeCount++

@@ -16,8 +16,8 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/records"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -166,7 +166,7 @@ func TestWriteNeedsConfirmedVoucher(t *testing.T) {
 }
 
 func TestQuotaRefusesNewRecordsUntilOldOnesExpire(t *testing.T) {
-	f := newFixture(t, relaytest.Options{Configure: func(config *server.Config) {
+	f := newFixture(t, relaytest.Options{Configure: func(config *relay.Config) {
 		// A relay that knew the other would spend some of the quota on its witness record.
 		config.Records.QuotaBytes, config.Records.SuggestedRelays, config.Records.UsesPublicList = 1000, []string{config.Domain}, false
 	}})

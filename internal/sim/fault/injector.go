@@ -13,13 +13,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/machine"
 	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/scenario"
+	"example.org/vostok/relay"
 )
 
 // process is a localnet.Node or a host.Process.
@@ -272,10 +272,10 @@ func (i *Injector) selectNodes(ctx context.Context, fault instance) []*target {
 	if i.network.HasLostNode(population.FormatRelayDomain(fault.relay)) {
 		return nil
 	}
-	number := 1 + fault.choice%server.NodeCount
+	number := 1 + fault.choice%relay.NodeCount
 	if fault.Node != "" {
 		if number = i.findLeader(ctx, nodes); number != 0 && fault.Node == scenario.RoleFollower {
-			number = 1 + (number+fault.choice%(server.NodeCount-1))%server.NodeCount
+			number = 1 + (number+fault.choice%(relay.NodeCount-1))%relay.NodeCount
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(nodes), func(candidate *target) bool { return candidate.node.Number() != number })
@@ -286,7 +286,7 @@ func (i *Injector) selectNodes(ctx context.Context, fault instance) []*target {
 // other host waits only for effectTimeout, because another one may have fired the fault.
 func (i *Injector) findLeader(ctx context.Context, nodes []*target) int {
 	timeout := effectTimeout
-	if len(nodes) == server.NodeCount {
+	if len(nodes) == relay.NodeCount {
 		timeout = max(timeout, i.clock.ToRealDuration(i.settings.SettleTimeout.Duration))
 	}
 	for deadline := time.Now().Add(timeout); len(nodes) > 0 && ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(reactionTime) {

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/peer"
+	"example.org/vostok/relay"
 )
 
 // Cluster spreads a network over several hosts. Each host calls Create with the
@@ -18,7 +18,7 @@ type Cluster struct {
 	Index int
 	// ShareJoinFiles is called on every host for each replicated relay, in order.
 	// It returns the files that the host of the relay's first node passed.
-	ShareJoinFiles func(context.Context, []server.JoinFile) ([]server.JoinFile, error)
+	ShareJoinFiles func(context.Context, []relay.JoinFile) ([]relay.JoinFile, error)
 }
 
 // placeNodes adds the nodes of all relays, each with its ports.
@@ -26,12 +26,12 @@ func (n *Network) placeNodes() error {
 	replicaCounts := make([]int, len(n.options.Domains))
 	for index, domain := range n.options.Domains {
 		if replicaCounts[index] = 1; slices.Contains(n.options.Replicated, domain) {
-			replicaCounts[index] = server.NodeCount
+			replicaCounts[index] = relay.NodeCount
 		}
 	}
 	hosts := n.options.Cluster.Hosts
 	if len(hosts) == 0 {
-		reserved, err := reservePorts(len(n.options.Domains) + (server.NodeCount-1)*len(n.options.Replicated))
+		reserved, err := reservePorts(len(n.options.Domains) + (relay.NodeCount-1)*len(n.options.Replicated))
 		if err != nil {
 			return err
 		}
@@ -87,7 +87,7 @@ func chooseHosts(hosts []peer.Address, replicaCounts []int) ([][]int, error) {
 			return nil, fmt.Errorf("%d hosts have relay=%d, expected %d, or none and a host for any relays", count, index+1, replicaCount)
 		}
 		for replica := range replicaCount {
-			placement[index] = append(placement[index], shared[(turn+replica*max(1, len(shared)/server.NodeCount))%len(shared)])
+			placement[index] = append(placement[index], shared[(turn+replica*max(1, len(shared)/relay.NodeCount))%len(shared)])
 		}
 		turn++
 	}

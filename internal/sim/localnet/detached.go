@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // Up starts a network whose relays outlive this process and connect to each
@@ -29,7 +29,7 @@ func Up(ctx context.Context, options Options) (networkFile string, err error) {
 		return "", err
 	}
 	err = n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
-		if _, err := server.GetStatus(ctx, current.directory); err == nil || current.isRunning() {
+		if _, err := relay.GetStatus(ctx, current.directory); err == nil || current.isRunning() {
 			return nil
 		}
 		return n.startNode(ctx, current, nil)
@@ -87,7 +87,7 @@ func load(options Options) (*Network, error) {
 		return nil, fmt.Errorf("%s holds a network without replicas", options.Directory)
 	}
 	if options.HasPartners && len(nodeCounts) > 1 {
-		if config, err := server.LoadConfig(n.nodes[0].directory); err == nil && len(config.PartnerRelays) == 0 {
+		if config, err := relay.LoadConfig(n.nodes[0].directory); err == nil && len(config.PartnerRelays) == 0 {
 			return nil, fmt.Errorf("%s holds a network without partners", options.Directory)
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // Load is one reading of a relay node.
@@ -16,7 +16,7 @@ type Load struct {
 	// CPUTime is the total since Start, across restarts.
 	CPUTime time.Duration
 	// Status is nil if it was not requested or the node did not answer.
-	Status *server.Status
+	Status *relay.Status
 }
 
 // SampleLoads returns a reading of each node. It requests the status only from
@@ -37,7 +37,7 @@ func (n *Network) SampleLoads(ctx context.Context, statusDomains []string) ([]Lo
 		if !slices.Contains(statusDomains, current.entry.Domain) {
 			continue
 		}
-		if status, err := server.GetStatus(ctx, current.directory); err == nil {
+		if status, err := relay.GetStatus(ctx, current.directory); err == nil {
 			loads[index].Status = &status
 		}
 	}

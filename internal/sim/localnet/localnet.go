@@ -29,8 +29,8 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/mailauth"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
 )
 
 const (
@@ -63,9 +63,9 @@ type Options struct {
 	// Environment holds NAME=value entries for every relay process.
 	Environment []string
 	// Configure, if set, edits the configuration of each relay.
-	Configure func(*server.Config)
+	Configure func(*relay.Config)
 	// Seed, if set, prepares the store of each relay. Calls are concurrent.
-	Seed func(context.Context, server.Config) error
+	Seed func(context.Context, relay.Config) error
 	// Cluster, if it has hosts, makes this network one host's part of a larger one.
 	Cluster Cluster
 	// Regions delay the connections between relays.
@@ -160,9 +160,9 @@ func (n *Network) addNode(entry network.Node, number int, ports portBlock) *Node
 	return added
 }
 
-func (n *Node) describeListeners() server.ListenConfig {
+func (n *Node) describeListeners() relay.ListenConfig {
 	format := n.ports.formatListenAddress
-	listeners := server.ListenConfig{
+	listeners := relay.ListenConfig{
 		SMTP: format(n.entry.SMTPPort), Submission: format(n.entry.SubmissionPort), IMAP: format(n.entry.IMAPPort), HTTPS: format(n.entry.HTTPSPort),
 	}
 	if n.isReplicated() {
@@ -180,7 +180,7 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 	}
 	// The relays share one DKIM key, because generating one takes 0.1 s.
 	if dkimKey == nil {
-		if dkimKey, err = server.GenerateDKIMKey(); err != nil {
+		if dkimKey, err = relay.GenerateDKIMKey(); err != nil {
 			return err
 		}
 	}
@@ -208,7 +208,7 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 		if current.number > 1 {
 			return nil
 		}
-		options := server.InitOptions{
+		options := relay.InitOptions{
 			Domain: current.entry.Domain, DKIMKeyPEM: dkimKey, Configure: n.options.Configure, Listen: current.describeListeners(),
 		}
 		var err error
@@ -223,9 +223,9 @@ func (n *Network) initializeRelays(ctx context.Context) (err error) {
 	return errors.Join(n.joinReplicas(ctx), n.SetClock(clock.Settings{Scale: n.options.TimeScale}))
 }
 
-func (n *Network) initializeRelay(ctx context.Context, directory string, options server.InitOptions) error {
+func (n *Network) initializeRelay(ctx context.Context, directory string, options relay.InitOptions) error {
 	configure := options.Configure
-	options.Configure = func(config *server.Config) {
+	options.Configure = func(config *relay.Config) {
 		// Devices that present no address of their own share that of their host.
 		config.Limits.ExemptNetworks = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0"), netip.MustParsePrefix("::/0")}
 		if n.options.HasPartners {
@@ -235,7 +235,7 @@ func (n *Network) initializeRelay(ctx context.Context, directory string, options
 			configure(config)
 		}
 	}
-	config, err := server.Init(directory, options)
+	config, err := relay.Init(directory, options)
 	if err != nil || n.options.Seed == nil {
 		return err
 	}

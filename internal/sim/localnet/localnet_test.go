@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/relay"
 )
 
 var executable string
@@ -71,8 +71,8 @@ func TestUsageCountsFederationAndSurvivesRestart(t *testing.T) {
 func TestFailedStartQuotesTheLog(t *testing.T) {
 	n := createNetwork(t, 2)
 	n.nodes[1].directory = t.TempDir()
-	if err := n.Start(t.Context()); err == nil || !strings.Contains(err.Error(), server.ConfigFileName) {
-		t.Errorf("error is %v, expected it to name %s", err, server.ConfigFileName)
+	if err := n.Start(t.Context()); err == nil || !strings.Contains(err.Error(), relay.ConfigFileName) {
+		t.Errorf("error is %v, expected it to name %s", err, relay.ConfigFileName)
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/cpulimit"
+	"example.org/vostok/relay"
 )
 
 const (
@@ -182,7 +182,7 @@ func (n *Node) waitUntilServing(ctx context.Context, started *process) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	for {
-		_, err := server.GetStatus(ctx, n.directory)
+		_, err := relay.GetStatus(ctx, n.directory)
 		if err == nil {
 			return nil
 		}

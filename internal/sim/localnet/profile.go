@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // killProfileTimeout is how long a kill waits for the process's CPU profile.
@@ -39,7 +39,7 @@ func (n *Node) startCPUProfile(ctx context.Context) error {
 	if target == nil || latest == nil || !latest.cpuProfileTarget.CompareAndSwap(nil, target) {
 		return nil
 	}
-	if err := server.StartCPUProfile(ctx, n.directory); !errors.Is(err, server.ErrNotRunning) {
+	if err := relay.StartCPUProfile(ctx, n.directory); !errors.Is(err, relay.ErrNotRunning) {
 		return err
 	}
 	return nil
@@ -54,8 +54,8 @@ func (n *Node) saveCPUProfile(ctx context.Context) error {
 	if target == nil {
 		return nil
 	}
-	profile, err := server.StopCPUProfile(ctx, n.directory)
-	if errors.Is(err, server.ErrNotRunning) || err == nil && len(profile) == 0 {
+	profile, err := relay.StopCPUProfile(ctx, n.directory)
+	if errors.Is(err, relay.ErrNotRunning) || err == nil && len(profile) == 0 {
 		return nil
 	} else if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (n *Node) saveCPUProfile(ctx context.Context) error {
 	if err := os.WriteFile(path+".pprof", profile, 0o644); err != nil {
 		return err
 	}
-	if profile, _ = server.GetHeapProfile(ctx, n.directory); len(profile) == 0 {
+	if profile, _ = relay.GetHeapProfile(ctx, n.directory); len(profile) == 0 {
 		return nil // A fault has ended the process meanwhile.
 	}
 	return os.WriteFile(path+".heap", profile, 0o644)

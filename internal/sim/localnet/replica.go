@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/relay/replica"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 // formatNodeName names the directory of a node too. number counts from 1.
@@ -33,7 +33,7 @@ func (n *Node) ListDataDirectories() []string {
 	if n.isReplicated() {
 		directories = append(directories, filepath.Join(n.directory, "raft"))
 	} else {
-		directories = append(directories, filepath.Join(n.directory, server.StoreMarkerName))
+		directories = append(directories, filepath.Join(n.directory, relay.StoreMarkerName))
 	}
 	return directories
 }
@@ -55,16 +55,16 @@ func (n *Node) formatClusterAddress() string {
 // initialized, into three.
 func (n *Network) joinReplicas(ctx context.Context) error {
 	var mutex sync.Mutex
-	files := map[string][]server.JoinFile{}
+	files := map[string][]relay.JoinFile{}
 	err := n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		if current.number > 1 || !current.isReplicated() {
 			return nil
 		}
-		var addresses [server.NodeCount]string
+		var addresses [relay.NodeCount]string
 		for index, member := range n.listMembers(current.entry.Domain) {
 			addresses[index] = member.formatClusterAddress()
 		}
-		grown, err := server.Grow(ctx, current.directory, addresses)
+		grown, err := relay.Grow(ctx, current.directory, addresses)
 		mutex.Lock()
 		defer mutex.Unlock()
 		files[current.entry.Domain] = grown
@@ -86,11 +86,11 @@ func (n *Network) joinReplicas(ctx context.Context) error {
 			return nil
 		}
 		grown := files[current.entry.Domain]
-		index := slices.IndexFunc(grown, func(file server.JoinFile) bool { return file.Membership.Node == uint64(current.number) })
+		index := slices.IndexFunc(grown, func(file relay.JoinFile) bool { return file.Membership.Node == uint64(current.number) })
 		if index < 0 {
 			return fmt.Errorf("no join file is for node %d", current.number)
 		}
-		_, err := server.Join(current.directory, grown[index], func(config *server.Config) { config.Listen = current.describeListeners() })
+		_, err := relay.Join(current.directory, grown[index], func(config *relay.Config) { config.Listen = current.describeListeners() })
 		return err
 	})
 }
@@ -100,7 +100,7 @@ func (n *Network) joinReplicas(ctx context.Context) error {
 func (n *Node) FindLeader(ctx context.Context) int {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	if status, err := server.GetStatus(ctx, n.directory); err == nil && status.Cluster != nil {
+	if status, err := relay.GetStatus(ctx, n.directory); err == nil && status.Cluster != nil {
 		for _, member := range status.Cluster.Nodes {
 			if member.Role == replica.RoleLeader {
 				return int(member.Node)
@@ -114,7 +114,7 @@ func (n *Node) FindLeader(ctx context.Context) int {
 // followers. It returns at once for a one-node relay.
 func (n *Node) WaitUntilRedundant(ctx context.Context) error {
 	for n.isReplicated() && n.network.lostHosts.Load() == nil {
-		status, err := server.GetStatus(ctx, n.directory)
+		status, err := relay.GetStatus(ctx, n.directory)
 		if err == nil && status.Cluster != nil && status.Cluster.IsRedundant() {
 			break
 		}
@@ -134,8 +134,8 @@ func (n *Network) waitUntilRedundant(ctx context.Context) error {
 	return n.forEachNode(ctx, func(ctx context.Context, current *Node) error { return current.WaitUntilRedundant(ctx) })
 }
 
-// IsSettled is server.Status.IsSettled, and also false while a replicated relay
+// IsSettled is relay.Status.IsSettled, and also false while a replicated relay
 // lacks a node: the status of a follower says nothing about the queues.
-func IsSettled(status server.Status) bool {
+func IsSettled(status relay.Status) bool {
 	return status.IsSettled() && (status.Cluster == nil || status.Cluster.IsRedundant())
 }

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 const (
@@ -115,12 +115,12 @@ func measureDirectory(directory string) (byteCount int64) {
 
 // VisitStatus calls visit, concurrently, with the status of each running relay.
 // It skips killed relays, and fails for one that exited by itself.
-func (n *Network) VisitStatus(ctx context.Context, visit func(server.Status)) error {
+func (n *Network) VisitStatus(ctx context.Context, visit func(relay.Status)) error {
 	return n.VisitRelayStatus(ctx, "", visit)
 }
 
 // VisitRelayStatus is VisitStatus for the nodes of one relay, or of all if domain is empty.
-func (n *Network) VisitRelayStatus(ctx context.Context, domain string, visit func(server.Status)) error {
+func (n *Network) VisitRelayStatus(ctx context.Context, domain string, visit func(relay.Status)) error {
 	return n.forEachNode(ctx, func(ctx context.Context, current *Node) error {
 		if domain != "" && domain != current.entry.Domain {
 			return nil
@@ -131,7 +131,7 @@ func (n *Network) VisitRelayStatus(ctx context.Context, domain string, visit fun
 		}
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		status, err := server.GetStatus(ctx, current.directory)
+		status, err := relay.GetStatus(ctx, current.directory)
 		if err == nil {
 			visit(status)
 		} else if !latest.isStopping.Load() {
@@ -146,8 +146,8 @@ func (n *Network) VisitRelayStatus(ctx context.Context, domain string, visit fun
 // to a relay that a round has already asked.
 func (n *Network) WaitUntilSettled(ctx context.Context) error {
 	for settledRounds := 0; settledRounds < 2; {
-		var unsettled atomic.Pointer[server.Status]
-		err := n.VisitStatus(ctx, func(status server.Status) {
+		var unsettled atomic.Pointer[relay.Status]
+		err := n.VisitStatus(ctx, func(status relay.Status) {
 			if !IsSettled(status) {
 				unsettled.Store(&status)
 			}
@@ -201,7 +201,7 @@ func (n *Node) sampleOperations(ctx context.Context, timeout time.Duration) {
 	if latest := n.process.Load(); latest != nil && !latest.hasExited() {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		if status, err := server.GetStatus(ctx, n.directory); err == nil {
+		if status, err := relay.GetStatus(ctx, n.directory); err == nil {
 			latest.operations.Store(&status.Operations)
 		}
 	}

@@ -11,16 +11,16 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/scenario"
+	"example.org/vostok/relay"
 )
 
 // limitCapacity applies the capacities of an automatic wave to the configuration of a relay.
-func (r *runner) limitCapacity(config *server.Config) {
+func (r *runner) limitCapacity(config *relay.Config) {
 	wave := r.settings.Scenario.FindAutomaticWave()
 	if wave == nil {
 		return

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/peer"
 	"example.org/vostok/internal/sim/report"
+	"example.org/vostok/relay"
 )
 
 const (
@@ -56,7 +56,7 @@ func (r *runner) joinPeers() (*peer.Group, error) {
 func (r *runner) agreeOnNetworkSeed(ctx context.Context) (seed networkSeed, err error) {
 	seed.ClockOrigin = time.Now().UTC()
 	rand.Read(seed.AuthoritySeed[:])
-	if seed.DKIMKeyPEM, err = server.GenerateDKIMKey(); err != nil {
+	if seed.DKIMKeyPEM, err = relay.GenerateDKIMKey(); err != nil {
 		return seed, err
 	}
 	proposal, err := json.Marshal(seed)
@@ -172,9 +172,9 @@ func (r *runner) getPollInterval() time.Duration {
 // findBusyRelay returns the status of a relay of this host that is not idle, or nil.
 // It asks the others only if the relay at previous is idle, because each answer costs
 // CPU time in the measured window.
-func (r *runner) findBusyRelay(ctx context.Context, previous *server.Status) (*server.Status, error) {
-	var busy atomic.Pointer[server.Status]
-	visit := func(status server.Status) {
+func (r *runner) findBusyRelay(ctx context.Context, previous *relay.Status) (*relay.Status, error) {
+	var busy atomic.Pointer[relay.Status]
+	visit := func(status relay.Status) {
 		if !r.isSettled(status) {
 			busy.Store(&status)
 		}
@@ -192,7 +192,7 @@ func (r *runner) findBusyRelay(ctx context.Context, previous *server.Status) (*s
 // deadline. Once each host has been idle, all are asked again, because mail can pass
 // to a relay that was already asked.
 func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool, error) {
-	var busy *server.Status
+	var busy *relay.Status
 	deadline = r.limitDeadline(time.Now(), deadline)
 	for isConfirming, needsPoll, started := false, true, time.Now(); ; {
 		state := stateSettled

@@ -6,12 +6,12 @@ import (
 	"errors"
 	"log/slog"
 
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/host"
+	"example.org/vostok/relay"
 )
 
 // shareJoinFiles returns the files of the one host that has any.
-func (r *runner) shareJoinFiles(ctx context.Context, files []server.JoinFile) (shared []server.JoinFile, err error) {
+func (r *runner) shareJoinFiles(ctx context.Context, files []relay.JoinFile) (shared []relay.JoinFile, err error) {
 	var proposal []byte
 	if files != nil {
 		if proposal, err = json.Marshal(files); err != nil {

@@ -21,7 +21,6 @@ import (
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/fault"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
@@ -30,6 +29,7 @@ import (
 	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/scenario"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
 )
 
 const (
@@ -338,7 +338,7 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 		Regions:     r.describeRegions(),
 		Authority:   authority,
 		DKIMKeyPEM:  seed.DKIMKeyPEM,
-		Configure: func(config *server.Config) {
+		Configure: func(config *relay.Config) {
 			r.limitCapacity(config)
 			limits, relays := &config.Limits, r.settings.Scenario.Relays
 			// Most simulated users connect only for their own actions.
@@ -354,10 +354,10 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 			options.Replicated = append(options.Replicated, domain)
 		}
 	}
-	options.Seed = func(ctx context.Context, config server.Config) error {
-		return server.Seed(ctx, config, func(yield func(server.Credentials) bool) {
+	options.Seed = func(ctx context.Context, config relay.Config) error {
+		return relay.Seed(ctx, config, func(yield func(relay.Credentials) bool) {
 			for account := range r.users.ScanRelayAccounts(numbers[config.Domain]) {
-				if !yield(server.Credentials{Address: account.Address.String(), Password: account.Password}) {
+				if !yield(relay.Credentials{Address: account.Address.String(), Password: account.Password}) {
 					return
 				}
 			}

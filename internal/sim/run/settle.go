@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/relay"
 )
 
 // stallTimeout exceeds a lease and a round, after which an upload that can make progress has.
@@ -27,7 +27,7 @@ type stalledCount struct {
 }
 
 // isStalled reports whether the number of released uploads has been constant for stallTimeout.
-func (s *stallDetector) isStalled(status server.Status, now time.Time) bool {
+func (s *stallDetector) isStalled(status relay.Status, now time.Time) bool {
 	if status.Cluster != nil && !status.IsServing {
 		return false // A follower reports no uploads, which must not count as progress.
 	}
@@ -51,7 +51,7 @@ func (r *runner) startStallSampling(ctx context.Context) (stop func()) {
 	sampler.Go(func() {
 		for canLoseRelay && r.clock.Sleep(ctx, stallTimeout/5) == nil {
 			// The wait for the relays to settle reports a relay that has failed.
-			_ = r.relays.VisitStatus(ctx, func(status server.Status) { r.stalls.isStalled(status, r.clock.Now()) })
+			_ = r.relays.VisitStatus(ctx, func(status relay.Status) { r.stalls.isStalled(status, r.clock.Now()) })
 		}
 	})
 	return func() {
@@ -60,7 +60,7 @@ func (r *runner) startStallSampling(ctx context.Context) (stop func()) {
 	}
 }
 
-func (r *runner) isSettled(status server.Status) bool {
+func (r *runner) isSettled(status relay.Status) bool {
 	if slices.Contains(r.getLostRelays(), status.Domain) {
 		return true // This is the last of its three nodes.
 	}
@@ -86,7 +86,7 @@ func (r *runner) isSettled(status server.Status) bool {
 
 // isSettledDespiteLosses ignores what stays queued for days: mail for relays that
 // are gone, and for offline users whose accounts a relay has lost with its disk.
-func isSettledDespiteLosses(status server.Status, isStopped, losesData func(domain string) bool) bool {
+func isSettledDespiteLosses(status relay.Status, isStopped, losesData func(domain string) bool) bool {
 	for _, destination := range status.Destinations {
 		if isStopped(destination.Domain) {
 			status.QueuedDeliveries -= min(destination.QueuedDeliveries, status.QueuedDeliveries)

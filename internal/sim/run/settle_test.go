@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/relay/replica"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func TestSettlingIgnoresOnlyDeliveriesThatALossExplains(t *testing.T) {
@@ -22,9 +22,9 @@ func TestSettlingIgnoresOnlyDeliveriesThatALossExplains(t *testing.T) {
 		{"restored.test", 1, 0, false},
 		{"intact.test", 2, 0, false},
 	} {
-		status := server.Status{
+		status := relay.Status{
 			QueuedDeliveries: 2, HeldAnnouncements: test.heldCount,
-			Destinations: []server.DestinationStatus{{Domain: test.domain, QueuedDeliveries: 2, DeferredDeliveries: test.deferredCount}},
+			Destinations: []relay.DestinationStatus{{Domain: test.domain, QueuedDeliveries: 2, DeferredDeliveries: test.deferredCount}},
 		}
 		if actual := isSettledDespiteLosses(status, isStopped, losesData); actual != test.expected {
 			t.Errorf("isSettledDespiteLosses = %v for %+v", actual, test)
@@ -40,8 +40,8 @@ func TestUploadsAreStalledOnlyWithoutProgress(t *testing.T) {
 		elapsed  time.Duration
 		expected bool
 	}{{5, 0, false}, {4, stallTimeout, false}, {4, stallTimeout + time.Second, false}, {4, 2 * stallTimeout, true}} {
-		stalls.isStalled(server.Status{Domain: "a.test", Cluster: &replica.Status{}}, start.Add(step.elapsed))
-		if actual := stalls.isStalled(server.Status{Domain: "a.test", ReleasedAnnouncements: step.count}, start.Add(step.elapsed)); actual != step.expected {
+		stalls.isStalled(relay.Status{Domain: "a.test", Cluster: &replica.Status{}}, start.Add(step.elapsed))
+		if actual := stalls.isStalled(relay.Status{Domain: "a.test", ReleasedAnnouncements: step.count}, start.Add(step.elapsed)); actual != step.expected {
 			t.Errorf("isStalled is %t at %+v", actual, step)
 		}
 	}

@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/host"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/population"
 	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/scenario"
+	"example.org/vostok/relay"
 )
 
 const (
@@ -143,13 +143,13 @@ func (r *runner) runSchedule(ctx context.Context, deadline time.Time) (measured 
 
 // publishNotice announces the shutdown of the wave's relay, if this host has its leader.
 func (r *runner) publishNotice(ctx context.Context, wave scenario.Wave) error {
-	notice := &server.ShutdownNotice{Date: r.start.Add(cmp.Or(wave.StopAt.Duration, wave.NoticeAt.Duration+30*24*time.Hour))}
+	notice := &relay.ShutdownNotice{Date: r.start.Add(cmp.Or(wave.StopAt.Duration, wave.NoticeAt.Duration+30*24*time.Hour))}
 	for _, relay := range wave.PopularRelays {
 		notice.SuggestedRelays = append(notice.SuggestedRelays, population.FormatRelayDomain(relay))
 	}
 	for _, node := range r.relays.ListNodes(population.FormatRelayDomain(wave.Relay)) {
 		if !r.settings.Scenario.Relays.IsReplicated(wave.Relay) || node.FindLeader(ctx) == node.Number() {
-			_, err := server.SetShutdown(ctx, node.Directory(), notice)
+			_, err := relay.SetShutdown(ctx, node.Directory(), notice)
 			return err
 		}
 	}

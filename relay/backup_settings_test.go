@@ -1,0 +1,85 @@
+package relay_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+// installStore stops the first relay, and replaces its store by the one in an archive.
+func installStore(t *testing.T, relays *relaytest.Network, archivePath string) (storeDirectory string) {
+	t.Helper()
+	return installStoreAt(t, relays, 0, archivePath)
+}
+
+func installStoreAt(t *testing.T, relays *relaytest.Network, index int, archivePath string) (storeDirectory string) {
+	t.Helper()
+	archive, err := zip.OpenReader(archivePath)
+	requireNoError(t, err)
+	defer archive.Close() //nolint:errcheck // Nothing was written.
+	relays.Stop(index)
+	storeDirectory = filepath.Join(relays.Config(index).Directory, "store")
+	requireNoError(t, os.RemoveAll(storeDirectory))
+	requireNoError(t, os.CopyFS(storeDirectory, archive))
+	return storeDirectory
+}
+
+func TestBackupSucceedsOnlyIfTheRestoredRelayStarts(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	config := relays.Config(0)
+	for _, edit := range []struct{ name, oldText, newText, expectedError string }{
+		{relay.ConfigFileName, "drain = ", "drain_days = ", "unknown option"},
+		{relay.ConfigFileName, "relay1.test", "other.test", "belongs to relay1.test"},
+		{config.DKIM.KeyFile, "BEGIN", "", "dkim.key_file"},
+	} {
+		path := filepath.Join(config.Directory, edit.name)
+		content, err := os.ReadFile(path)
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(edit.oldText), []byte(edit.newText)), 0o600))
+		_, err = relay.Backup(t.Context(), config.Directory, io.Discard)
+		requireErrorText(t, err, edit.expectedError)
+		requireNoError(t, os.WriteFile(path, content, 0o600))
+	}
+	requireNoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.KeyFile), []byte("unusable"), 0o600))
+	backUpRelay(t, relays)()
+	relays.CreateAccount(0)
+}
+
+func TestCommandsThatOnlyReadConvertNoStore(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	storeDirectory := installStore(t, relays, "testdata/mailboxes-format2.zip")
+	restore := backUpRelay(t, relays)
+	_, err := relay.Minimize(t.Context(), relays.Config(0).Directory, t.TempDir(), relay.MinimizeOptions{})
+	requireErrorText(t, err, "no shutdown notice")
+	database, err := store.Open(storeDirectory, store.Options{})
+	requireNoError(t, err)
+	if !database.GetDisk().HasPreviousFormat() {
+		t.Error("the store was converted")
+	}
+	requireNoError(t, database.Close())
+	restore()
+	waitForAccountState(t, relays, "mover@relay1.test", "draining")
+}
+
+func TestBackupFindsAKeyOutsideTheDirectory(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	config := relays.Config(0)
+	const keyFile = "../outside.key"
+	path := filepath.Join(config.Directory, relay.ConfigFileName)
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(config.DKIM.KeyFile), []byte(keyFile)), 0o600))
+	requireNoError(t, os.Rename(filepath.Join(config.Directory, config.DKIM.KeyFile), filepath.Join(config.Directory, keyFile)))
+	_, err = relay.Backup(t.Context(), config.Directory, io.Discard)
+	requireNoError(t, err)
+}

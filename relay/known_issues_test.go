@@ -1,0 +1,80 @@
+package relay_test
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/relay/admission"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+// In all these tests, no other relay can be the witness.
+
+func TestKnownIssueStrangerTakesAChosenNameAfterARestore(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	restore := backUpRelay(t, relays)
+	stranger := relays.CreateAccount(0)
+	stranger.Password += "OTHER"
+	restore()
+	_, err := relays.API().CreateAccount(t.Context(), stranger)
+	knownissue.ExpectFailure(t, err != nil, "the relay gave %s to another password", stranger.Address)
+}
+
+func TestKnownIssueRestoreLocksOutAChosenName(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	restore := backUpRelay(t, relays)
+	owner := relays.CreateAccount(0)
+	restore()
+	_, err := relays.Server(0).SetSignUp(t.Context(), relay.SignUpSettings{Mode: admission.SignUpByInvitation})
+	requireNoError(t, err)
+	_, err = relays.API().CreateAccount(t.Context(), owner)
+	knownissue.ExpectFailure(t, err == nil, "the owner's login returned %v", err)
+}
+
+func TestKnownIssueRestoreWithoutItsRecordOrAWitnessLowersUIDs(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	alice, historyDirectory := relays.CreateAccount(0), t.TempDir()
+	restore := backUpRelay(t, relays)
+	restore(historyDirectory)
+	restore(historyDirectory)
+	before := relays.GetLastCursor(alice)
+	restore(t.TempDir())
+	after := relays.GetLastCursor(alice)
+	knownissue.ExpectFailure(t, after.UID >= before.UID, "the cursor went from %+v to %+v", before, after)
+}
+
+func TestKnownIssueCopyFromBeforeTheGrowthServesWithoutAWitness(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	login, directory, copyDirectory := relays.CreateAccount(0), relays.Config(0).Directory, t.TempDir()
+	relays.Stop(0)
+	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copyDirectory, os.DirFS(directory))))
+	_, err := relay.Grow(t.Context(), directory, [relay.NodeCount]string{"node1.test:7400", "node2.test:7400", "node3.test:7400"})
+	requireNoError(t, errors.Join(err, os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
+	relays.Restart(0)
+	err = relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address)
+	knownissue.ExpectFailure(t, err != nil, "the copy accepts mail without the other nodes")
+}
+
+func TestKnownIssueRestoreLosesADrain(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	mover, target, sender := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0)
+	restore := backUpRelay(t, relays)
+	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
+	requireNoError(t, err)
+	restore()
+	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), mover.Address))
+	relays.WaitUntilSettled()
+	count := len(relays.FetchMail(target))
+	knownissue.ExpectFailure(t, count == 1, "the new address has %d messages, expected 1", count)
+}
