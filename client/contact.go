@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 )
 
@@ -14,22 +13,6 @@ var (
 	// ErrAmbiguousContact means that several contacts match a query.
 	ErrAmbiguousContact = contacts.ErrAmbiguousContact
 )
-
-// Contact is a user whose key the profile holds.
-type Contact = contacts.Contact
-
-// ImportResult is the outcome of ImportContacts.
-type ImportResult = contacts.ImportResult
-
-// ContactUpdated is the event for a new contact, and for a contact whose
-// certificate has changed.
-type ContactUpdated = contacts.ContactUpdated
-
-// CertificateSource says how a contact's certificate reached the device.
-type CertificateSource = contacts.CertificateSource
-
-// Invitation describes an invite link that the user has accepted.
-type Invitation = chat.Invitation
 
 // ExportContact returns the user's own vCard, with the current relay list.
 func (c *Client) ExportContact() ([]byte, error) {

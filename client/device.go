@@ -4,23 +4,8 @@ import (
 	"context"
 	"io"
 
-	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/engine"
-	"example.org/vostok/internal/client/profile"
-)
-
-// DeviceID identifies one of the user's devices.
-type DeviceID = profile.DeviceID
-
-// The values of CertificateSource.
-const (
-	SourceUpdate = contacts.SourceUpdate
-	SourceChat   = contacts.SourceChat
-	SourceGossip = contacts.SourceGossip
-	SourceVCard  = contacts.SourceVCard
-	SourceDevice = contacts.SourceDevice
-	SourceLookup = contacts.SourceLookup
 )
 
 // MaxDevices is the greatest number of linked devices, link files included.
@@ -33,9 +18,6 @@ var (
 	ErrDeviceNotFound = devices.ErrDeviceNotFound
 )
 
-// Device is an installation that shares the user's key and mailboxes.
-type Device = devices.Device
-
 // ImportDevice creates a profile in directory from the output of ExportDevice.
 // deviceName is for ListDevices. It works without a network: Sync or Run then
 // introduces the device to its relays and siblings.
@@ -46,34 +28,12 @@ func ImportDevice(ctx context.Context, directory string, linkFile io.Reader, dev
 	return newClient(engine.ImportDevice(ctx, directory, linkFile, deviceName, options))
 }
 
-// The values of WaitReason.
-const (
-	// WaitSync means that Sync or Run has to hand the updates to a relay.
-	WaitSync = engine.WaitSync
-	// WaitDevice means that OutboxRelay is a stock relay, so a device holds the
-	// updates. It must be online from ReleaseAt until it has submitted them.
-	WaitDevice = engine.WaitDevice
-	// WaitOutboxRelay means that the relay that is to deliver the updates does
-	// not answer.
-	WaitOutboxRelay = engine.WaitOutboxRelay
-	// WaitRelease means that the relay is holding the updates until ReleaseAt.
-	WaitRelease = engine.WaitRelease
-	// WaitDelivery means that the relay is delivering them.
-	WaitDelivery = engine.WaitDelivery
-	// WaitContactRelays means that the relays of the pending contacts have
-	// deferred the update or do not answer.
-	WaitContactRelays = engine.WaitContactRelays
-)
-
 var (
 	// ErrNotBackup means that a file is not the output of Client.Backup.
 	ErrNotBackup = devices.ErrNotBackup
 	// ErrWrongPassphrase means that the passphrase does not open a backup.
 	ErrWrongPassphrase = devices.ErrWrongPassphrase
 )
-
-// RestoreOptions have the passphrase of a backup, and modify Restore.
-type RestoreOptions = devices.RestoreOptions
 
 // ListDevices returns the linked devices, oldest first, as of the last Sync.
 func (c *Client) ListDevices() ([]Device, error) {

@@ -18,9 +18,6 @@ var (
 	ErrNotMember = chat.ErrNotMember
 )
 
-// Group is a group chat. Every member can change its name and its members.
-type Group = chat.Group
-
 // CreateGroup creates a group of the user and the given contacts. They and the
 // user's other devices learn of it with its first message.
 func (c *Client) CreateGroup(name string, members ...Fingerprint) (Group, error) {

@@ -14,88 +14,14 @@ const MaxFileSize = chat.MaxFileSize
 // ErrAttachmentNotFound means that a message has no attachment with the index.
 var ErrAttachmentNotFound = chat.ErrAttachmentNotFound
 
-// Attachment describes a file of a message. Its Name is a single path element,
-// unique in the message, without control characters and without a leading dot.
-type Attachment = chat.Attachment
-
-// File is an attachment with its content.
-type File = chat.File
-
-// MessageStored is the event for a new incoming chat message. A second copy of
-// the message causes none.
-type MessageStored = chat.MessageStored
-
-// MessageSynced is the event for a message that the user sent on another device.
-type MessageSynced = chat.MessageSynced
-
-// MessageQueued is the event for an outgoing message that Send has saved.
-type MessageQueued = chat.MessageQueued
-
-// MessageSubmitted is the event for an outgoing message that the user's relay
-// has accepted. It recurs when an undelivered message is sent again.
-type MessageSubmitted = chat.MessageSubmitted
-
-// MessageFailed is the event for an outgoing message that every address of its
-// recipients has refused. Message.Failure says why.
-type MessageFailed = chat.MessageFailed
-
 // ErrMessageNotFound means that no message has the given ID.
 var ErrMessageNotFound = chat.ErrMessageNotFound
-
-// MessageState is the stage of a chat message.
-type MessageState = chat.MessageState
-
-// The values of MessageState.
-const (
-	// MessageStateReceived is the state of every incoming message.
-	MessageStateReceived = chat.MessageStateReceived
-	// MessageStateQueued means that the message is saved, and that Sync and Run
-	// try to submit it.
-	MessageStateQueued = chat.MessageStateQueued
-	// MessageStateSubmitted means that the user's relay has accepted it.
-	MessageStateSubmitted = chat.MessageStateSubmitted
-	// MessageStateFailed means that every known address has refused it. It is
-	// queued again if the recipient turns out to have another.
-	MessageStateFailed = chat.MessageStateFailed
-)
-
-// DeliveryState says what is known about the arrival of a submitted message.
-type DeliveryState = chat.DeliveryState
-
-// The values of DeliveryState.
-const (
-	// DeliveryUnconfirmed means that the relay of a recipient has not confirmed it, and that no problem is known.
-	DeliveryUnconfirmed = chat.DeliveryUnconfirmed
-	// DeliveryWaiting means that a problem keeps it from a recipient. Message.DeliveryReason says which.
-	DeliveryWaiting = chat.DeliveryWaiting
-	// DeliveryDelivered means that the relay of every recipient has stored it. It says nothing about reading.
-	DeliveryDelivered = chat.DeliveryDelivered
-)
-
-// Message is a chat message, incoming or outgoing.
-type Message = chat.Message
-
-// MessageQuery selects messages. The zero value selects all.
-type MessageQuery = chat.MessageQuery
 
 // MaxTextSize is the greatest size of the text of a Draft, in bytes.
 const MaxTextSize = chat.MaxTextSize
 
 // ErrContactBlocked means that a message was addressed to a blocked contact.
 var ErrContactBlocked = chat.ErrContactBlocked
-
-// Draft is a message to send. It needs one of Contact and Group, and at least one
-// of Text and File.
-type Draft = chat.Draft
-
-// Chat names a one-to-one chat or a group. It needs one of its fields.
-type Chat = chat.Chat
-
-// MessageChanged is the event for an edit of a stored message, or a reaction to it.
-type MessageChanged = chat.MessageChanged
-
-// MessageDeleted is the event for a message that was deleted or has expired.
-type MessageDeleted = chat.MessageDeleted
 
 // ErrNotOwnMessage means that an edit names a message that the user did not write.
 var ErrNotOwnMessage = chat.ErrNotOwnMessage

@@ -10,24 +10,6 @@ import (
 // ListRelays has others, from which only the user should choose.
 var ErrNoSuggestion = engine.ErrNoSuggestion
 
-// ListedRelay is what a relay has just said about itself.
-type ListedRelay = engine.ListedRelay
-
-// RelaySource says why a relay is listed.
-type RelaySource = engine.RelaySource
-
-// The values of RelaySource, in the order of ListRelays.
-const (
-	// RelaySourceCurrent means that the user has an address on the relay.
-	RelaySourceCurrent = engine.RelaySourceCurrent
-	// RelaySourceSuggestion means that the shutdown notice of a current relay names it.
-	RelaySourceSuggestion = engine.RelaySourceSuggestion
-	// RelaySourcePartner means that the operator of a current relay has named it as a partner.
-	RelaySourcePartner = engine.RelaySourcePartner
-	// RelaySourcePublic means that it is on the public list, which anybody can enter.
-	RelaySourcePublic = engine.RelaySourcePublic
-)
-
 // ListRelays returns the user's relays, their suggestions and partners, and a sample of the public
 // list, without the relays that the user has left. It asks each, which shows it the device's IP
 // address but no account. It also works if the user's own relays are down.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
@@ -49,7 +50,7 @@ func buildGroup(domains []string) api.Group {
 func sendMove(ctx context.Context, relays *network.Network, oldLogin api.Credentials, group api.Group) error {
 	ctx, cancel := context.WithTimeout(profile.WithSkipList(ctx, &profile.SkipList{}), time.Minute)
 	defer cancel()
-	client, domains := profile.New(profile.Options{Network: relays}), relays.Domains()
+	client, domains := profile.New(types.Options{Network: relays}), relays.Domains()
 	defer client.HTTPTransport.CloseIdleConnections()
 	var recordRelays []string
 	for _, index := range rand.Perm(len(domains) - 2)[:api.LeaseRelayCount] {

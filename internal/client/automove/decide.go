@@ -12,11 +12,11 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/clock"
 )
 
@@ -44,17 +44,6 @@ const (
 	minAskInterval = time.Minute
 )
 
-// Cause says why an address is replaced.
-type Cause string
-
-// The values of Cause.
-const (
-	// CauseShutdown means that the relay has announced a closing date.
-	CauseShutdown Cause = "shutdown"
-	// CauseOutage means that neither the device nor a partner reaches the relay.
-	CauseOutage Cause = "outage"
-)
-
 // Connection is what the device has seen of one of its mailboxes.
 type Connection struct {
 	// FailingSince is zero if the last attempt succeeded.
@@ -75,7 +64,7 @@ type Input struct {
 	// Relays is by domain.
 	Relays      map[string]Relay
 	Connections map[address.Address]Connection
-	Options     profile.AutoMoveOptions
+	Options     types.AutoMoveOptions
 }
 
 // Decision is about one current address.
@@ -88,7 +77,7 @@ type Decision struct {
 	IsFailing bool
 
 	// Cause is empty if no move is planned. The remaining fields are then zero.
-	Cause Cause
+	Cause types.AutoMoveCause
 	// DueAt is the same on all devices. This one starts at StartAt.
 	DueAt, StartAt time.Time
 	// Targets are the relays to try, in order.
@@ -131,14 +120,14 @@ func (input Input) decide(current address.Address) Decision {
 	// The device's own failure proves nothing: it may be offline.
 	isSilent := decision.IsFailing && !relay.HasAnswered && !relay.AskedAt.Before(connection.FailingSince)
 	var outageDueAt time.Time
-	cause := CauseOutage
+	cause := types.AutoMoveCauseOutage
 	if report := relay.Outage; isSilent && report != nil {
 		if report.Duration > 0 {
 			outageDueAt = spread(relay.AskedAt.Add(input.Options.MinOutage-time.Duration(report.Duration)), input.Options.UrgentSpread)
 		}
 		// Devices that have missed the notice return at different times, and need no spread.
 		if date := report.ClosingDate; relay.Notice == nil && !date.IsZero() && (outageDueAt.IsZero() || date.Before(outageDueAt)) {
-			outageDueAt, cause = date, CauseShutdown
+			outageDueAt, cause = date, types.AutoMoveCauseShutdown
 		}
 	}
 	if decision.IsFailing && !input.State.AutoMove.IsOff {
@@ -155,7 +144,7 @@ func (input Input) decide(current address.Address) Decision {
 			noticeDueAt = spread(notice.AnnouncedAt, max(min(input.Options.UrgentSpread, remaining), 0))
 		}
 		if noticeDueAt = noticeDueAt.Add(-relay.ClockOffset); dueAt.IsZero() || noticeDueAt.Before(dueAt) {
-			dueAt, cause = noticeDueAt, CauseShutdown
+			dueAt, cause = noticeDueAt, types.AutoMoveCauseShutdown
 		}
 	}
 	// The second half of the account's changes is reserved for the user.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
@@ -88,40 +89,40 @@ func TestDecideSelectsCauseTimeAndTargets(t *testing.T) {
 	for name, test := range map[string]struct {
 		edits   edits
 		address address.Address
-		cause   Cause
+		cause   types.AutoMoveCause
 		// DueAt is expected between these offsets from testTime.
 		earliest, latest time.Duration
 		targets          []string
 		onlyRemoves      bool
 	}{
 		"a working relay":  {},
-		"a notice":         {edits: edits{closing}, cause: CauseShutdown, latest: 48 * time.Hour, targets: []string{"new.test", "partner.test"}},
-		"a short notice":   {edits: edits{withNotice("old.test", 31*day, "new.test")}, cause: CauseShutdown, latest: time.Hour, targets: []string{"new.test", "partner.test"}},
-		"a minute to go":   {edits: edits{withNotice("old.test", time.Minute, "new.test")}, cause: CauseShutdown, latest: time.Minute, targets: []string{"new.test", "partner.test"}},
-		"no suggestion":    {edits: edits{withNotice("old.test", 40*day)}, cause: CauseShutdown, earliest: 40 * day, latest: 40*day + time.Hour, targets: []string{"partner.test"}},
-		"nobody is named":  {edits: edits{withNotice("old.test", day), withPartners("old.test")}, cause: CauseShutdown, earliest: day, latest: day + time.Hour},
+		"a notice":         {edits: edits{closing}, cause: types.AutoMoveCauseShutdown, latest: 48 * time.Hour, targets: []string{"new.test", "partner.test"}},
+		"a short notice":   {edits: edits{withNotice("old.test", 31*day, "new.test")}, cause: types.AutoMoveCauseShutdown, latest: time.Hour, targets: []string{"new.test", "partner.test"}},
+		"a minute to go":   {edits: edits{withNotice("old.test", time.Minute, "new.test")}, cause: types.AutoMoveCauseShutdown, latest: time.Minute, targets: []string{"new.test", "partner.test"}},
+		"no suggestion":    {edits: edits{withNotice("old.test", 40*day)}, cause: types.AutoMoveCauseShutdown, earliest: 40 * day, latest: 40*day + time.Hour, targets: []string{"partner.test"}},
+		"nobody is named":  {edits: edits{withNotice("old.test", day), withPartners("old.test")}, cause: types.AutoMoveCauseShutdown, earliest: day, latest: day + time.Hour},
 		"the setting off":  {edits: edits{closing, func(input *Input) { input.State.AutoMove.Set(false, 1) }}},
 		"another address":  {edits: edits{closing, secondAddress}, address: "me@other.test"},
-		"a slow own clock": {edits: edits{withNotice("old.test", day, "new.test"), editRelay("old.test", func(relay *Relay) { relay.ClockOffset = 9 * day })}, cause: CauseShutdown, earliest: -9 * day, latest: -9*day + time.Hour, targets: []string{"new.test", "partner.test"}},
+		"a slow own clock": {edits: edits{withNotice("old.test", day, "new.test"), editRelay("old.test", func(relay *Relay) { relay.ClockOffset = 9 * day })}, cause: types.AutoMoveCauseShutdown, earliest: -9 * day, latest: -9*day + time.Hour, targets: []string{"new.test", "partner.test"}},
 		"a left relay": {
 			edits: edits{closing, withChange("a", 9*day, "me@new.test"), withChange("b", 8*day, "", "me@new.test")},
-			cause: CauseShutdown, latest: 48 * time.Hour, targets: []string{"partner.test"},
+			cause: types.AutoMoveCauseShutdown, latest: 48 * time.Hour, targets: []string{"partner.test"},
 		},
 		"only a used relay is named": {
 			edits: edits{withNotice("old.test", day, "other.test"), withPartners("old.test"), secondAddress},
-			cause: CauseShutdown, latest: time.Hour, onlyRemoves: true,
+			cause: types.AutoMoveCauseShutdown, latest: time.Hour, onlyRemoves: true,
 		},
 		"two relays suggest each other": {
 			edits: edits{withNotice("old.test", day, "other.test"), withNotice("other.test", day, "old.test"), withPartners("old.test"), secondAddress},
-			cause: CauseShutdown, latest: time.Hour,
+			cause: types.AutoMoveCauseShutdown, latest: time.Hour,
 		},
 		"an automatic address of two hours": {
 			edits: edits{withChange("auto-1", 2*time.Hour, "me@new.test", ownAddress), withNotice("new.test", day, "old.test", "next.test")}, address: "me@new.test",
-			cause: CauseShutdown, earliest: 22 * time.Hour, latest: 22 * time.Hour, targets: []string{"next.test"},
+			cause: types.AutoMoveCauseShutdown, earliest: 22 * time.Hour, latest: 22 * time.Hour, targets: []string{"next.test"},
 		},
 		"a manual address of two hours": {
 			edits: edits{withChange("manual", 2*time.Hour, "me@new.test", ownAddress), withNotice("new.test", day, "next.test")}, address: "me@new.test",
-			cause: CauseShutdown, latest: time.Hour, targets: []string{"next.test"},
+			cause: types.AutoMoveCauseShutdown, latest: time.Hour, targets: []string{"next.test"},
 		},
 		"an offline device":          {edits: edits{withSilence(30*day, nil)}},
 		"only the device is cut off": {edits: edits{withSilence(30*day, reportOutage(0))}},
@@ -129,22 +130,22 @@ func TestDecideSelectsCauseTimeAndTargets(t *testing.T) {
 		"a report of an earlier outage": {edits: edits{
 			withSilence(0, reportOutage(9*day)), editRelay("old.test", func(relay *Relay) { relay.AskedAt = testTime.Add(-day) }),
 		}},
-		"an outage of a day":    {edits: edits{withSilence(day, reportOutage(day))}, cause: CauseOutage, earliest: 2 * day, latest: 2*day + time.Hour, targets: []string{"partner.test"}},
-		"an outage of 4 days":   {edits: edits{withSilence(0, reportOutage(4*day))}, cause: CauseOutage, earliest: -day, latest: -day + time.Hour, targets: []string{"partner.test"}},
-		"the partner is in use": {edits: edits{withSilence(0, reportOutage(4*day)), withChange("a", 9*day, "me@partner.test")}, cause: CauseOutage, earliest: -day, latest: -day + time.Hour},
+		"an outage of a day":    {edits: edits{withSilence(day, reportOutage(day))}, cause: types.AutoMoveCauseOutage, earliest: 2 * day, latest: 2*day + time.Hour, targets: []string{"partner.test"}},
+		"an outage of 4 days":   {edits: edits{withSilence(0, reportOutage(4*day))}, cause: types.AutoMoveCauseOutage, earliest: -day, latest: -day + time.Hour, targets: []string{"partner.test"}},
+		"the partner is in use": {edits: edits{withSilence(0, reportOutage(4*day)), withChange("a", 9*day, "me@partner.test")}, cause: types.AutoMoveCauseOutage, earliest: -day, latest: -day + time.Hour},
 		"a partner of the other relay": {
 			edits: edits{withSilence(0, reportOutage(4*day)), secondAddress, withPartners("old.test", "other.test"), withPartners("other.test", "old.test", "third.test")},
-			cause: CauseOutage, earliest: -day, latest: -day + time.Hour, targets: []string{"third.test"},
+			cause: types.AutoMoveCauseOutage, earliest: -day, latest: -day + time.Hour, targets: []string{"third.test"},
 		},
 		"a dead relay before its date": {
-			edits: edits{withSilence(day, nil), withNotice("old.test", day, "new.test")}, cause: CauseShutdown, latest: time.Hour, targets: []string{"new.test", "partner.test"},
+			edits: edits{withSilence(day, nil), withNotice("old.test", day, "new.test")}, cause: types.AutoMoveCauseShutdown, latest: time.Hour, targets: []string{"new.test", "partner.test"},
 		},
 		"a dead relay after its date": {
-			edits: edits{withSilence(day, nil), withNotice("old.test", 0, "new.test")}, cause: CauseShutdown, targets: []string{"partner.test", "new.test"},
+			edits: edits{withSilence(day, nil), withNotice("old.test", 0, "new.test")}, cause: types.AutoMoveCauseShutdown, targets: []string{"partner.test", "new.test"},
 		},
 		"a partner knows the closing date": {
 			edits: edits{withSilence(0, &api.OutageReport{ClosingDate: testTime.Add(-time.Minute)})},
-			cause: CauseShutdown, earliest: -time.Minute, latest: -time.Minute, targets: []string{"partner.test"},
+			cause: types.AutoMoveCauseShutdown, earliest: -time.Minute, latest: -time.Minute, targets: []string{"partner.test"},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

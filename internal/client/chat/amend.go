@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -141,7 +142,7 @@ func (c *Service) applyAmendments(tx *store.Tx, newRow *store.Message, reference
 		if target.ID == newRow.ID {
 			*newRow = target
 		} else {
-			c.EmitOnCommit(tx, MessageChanged{Message: NewMessage(target)})
+			c.EmitOnCommit(tx, types.MessageChanged{Message: NewMessage(target)})
 		}
 	}
 	return nil
@@ -210,10 +211,10 @@ func (c *Service) deleteByReference(tx *store.Tx, template store.Message, refere
 func newTombstone(template store.Message, messageID string) store.Message {
 	tombstone := store.Message{
 		Kind: store.KindTombstone, MessageID: messageID, Contact: template.Contact, Group: template.Group, Outgoing: template.Outgoing,
-		State: store.MessageReceived, SentAt: template.SentAt, StoredAt: template.StoredAt, SortAt: template.SortAt,
+		State: types.MessageStateReceived, SentAt: template.SentAt, StoredAt: template.StoredAt, SortAt: template.SortAt,
 	}
 	if tombstone.Outgoing {
-		tombstone.State = store.MessageSubmitted
+		tombstone.State = types.MessageStateSubmitted
 	}
 	return tombstone
 }
@@ -238,7 +239,7 @@ func (c *Service) deleteRow(tx *store.Tx, row store.Message) error {
 			return err
 		}
 		next.Text, next.Details = "", store.MessageDetails{}
-		c.EmitOnCommit(tx, MessageDeleted{Message: NewMessage(next)})
+		c.EmitOnCommit(tx, types.MessageDeleted{Message: NewMessage(next)})
 	}
 	return nil
 }

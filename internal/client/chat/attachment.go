@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
@@ -30,40 +31,28 @@ const (
 // ErrAttachmentNotFound means that a message has no attachment with the index.
 var ErrAttachmentNotFound = errors.New("no such attachment")
 
-// Attachment describes a file of a message. Its Name is a single path element,
-// unique in the message, without control characters and without a leading dot.
-type Attachment = store.Attachment
-
-// File is an attachment with its content.
-type File struct {
-	Name string
-	// MediaType defaults to the type that goes with the extension of Name.
-	MediaType string
-	Data      []byte
-}
-
 // ReadAttachment returns Attachments[index] of the message with the given ID.
-func (c *Service) ReadAttachment(messageID int64, index int) (File, error) {
-	return profile.Read(c.Profile, func(tx *store.Tx) (File, error) {
+func (c *Service) ReadAttachment(messageID int64, index int) (types.File, error) {
+	return profile.Read(c.Profile, func(tx *store.Tx) (types.File, error) {
 		message, err := c.requireMessage(tx, messageID)
 		if err != nil {
-			return File{}, err
+			return types.File{}, err
 		}
 		return ReadAttachment(tx, message, index)
 	})
 }
 
 // ReadAttachment returns the content of a stored attachment.
-func ReadAttachment(tx *store.Tx, message store.Message, index int) (File, error) {
+func ReadAttachment(tx *store.Tx, message store.Message, index int) (types.File, error) {
 	data, found, err := tx.GetAttachmentData(message.ID, index)
 	if err != nil {
-		return File{}, err
+		return types.File{}, err
 	}
 	if !found {
-		return File{}, fmt.Errorf("%w: message %d has %d", ErrAttachmentNotFound, message.ID, len(message.Details.Attachments))
+		return types.File{}, fmt.Errorf("%w: message %d has %d", ErrAttachmentNotFound, message.ID, len(message.Details.Attachments))
 	}
 	attachment := message.Details.Attachments[index]
-	return File{Name: attachment.Name, MediaType: attachment.MediaType, Data: data}, nil
+	return types.File{Name: attachment.Name, MediaType: attachment.MediaType, Data: data}, nil
 }
 
 // insertRow stores row with its files and sets row.ID, which stays 0 if the
@@ -78,7 +67,7 @@ func insertRow(tx *store.Tx, row *store.Message, files []pgpmime.Attachment) err
 		if err != nil {
 			mediaType = defaultMediaType
 		}
-		row.Details.Attachments = append(row.Details.Attachments, Attachment{Name: name, MediaType: mediaType, Size: len(file.Data)})
+		row.Details.Attachments = append(row.Details.Attachments, types.Attachment{Name: name, MediaType: mediaType, Size: len(file.Data)})
 	}
 	id, inserted, err := tx.InsertMessage(*row)
 	if err != nil || !inserted {
@@ -93,8 +82,8 @@ func insertRow(tx *store.Tx, row *store.Message, files []pgpmime.Attachment) err
 	return nil
 }
 
-func isNameTaken(attachments []Attachment, name string) bool {
-	return slices.ContainsFunc(attachments, func(attachment Attachment) bool { return attachment.Name == name })
+func isNameTaken(attachments []types.Attachment, name string) bool {
+	return slices.ContainsFunc(attachments, func(attachment types.Attachment) bool { return attachment.Name == name })
 }
 
 // SanitizeFileName returns a name that is safe to show and to create in a

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -101,7 +102,7 @@ func (c *Service) ApplyContactDeletion(tx *store.Tx, fingerprint profile.Fingerp
 	}
 	if erased == nil {
 		return c.eraseChat(tx, fingerprint, deletedAt, func(row store.Message) bool {
-			return row.State != store.MessageQueued && !row.StoredAt.After(deletedAt)
+			return row.State != types.MessageStateQueued && !row.StoredAt.After(deletedAt)
 		})
 	}
 	if err := backdateGroupSighting(tx, contact, deletedAt, erased.LastInGroups); err != nil {
@@ -123,11 +124,11 @@ func (c *Service) ApplyContactDeletion(tx *store.Tx, fingerprint profile.Fingerp
 		}
 		return nil
 	}
-	if err := addTombstones(erased.Incoming, store.Message{State: store.MessageReceived}); err != nil {
+	if err := addTombstones(erased.Incoming, store.Message{State: types.MessageStateReceived}); err != nil {
 		return err
 	}
 	for _, from := range slices.Sorted(maps.Keys(erased.Outgoing)) {
-		if err := addTombstones(erased.Outgoing[from], store.Message{Outgoing: true, State: store.MessageSubmitted, From: profile.Address(from)}); err != nil {
+		if err := addTombstones(erased.Outgoing[from], store.Message{Outgoing: true, State: types.MessageStateSubmitted, From: profile.Address(from)}); err != nil {
 			return err
 		}
 	}

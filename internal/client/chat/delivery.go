@@ -3,27 +3,15 @@ package chat
 import (
 	"cmp"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 )
 
-// DeliveryState says what is known about the arrival of a submitted message.
-type DeliveryState string
-
-// The values of DeliveryState.
-const (
-	// DeliveryUnconfirmed means that the relay of a recipient has not confirmed it, and that no problem is known.
-	DeliveryUnconfirmed DeliveryState = "unconfirmed"
-	// DeliveryWaiting means that a problem keeps it from a recipient.
-	DeliveryWaiting DeliveryState = "waiting"
-	// DeliveryDelivered means that the relay of every recipient has stored it. It says nothing about reading.
-	DeliveryDelivered DeliveryState = "delivered"
-)
-
 // addDeliveryStates sets Delivery and DeliveryReason of those messages that are in MessageStateSubmitted.
-func addDeliveryStates(tx *store.Tx, messages []Message) error {
+func addDeliveryStates(tx *store.Tx, messages []types.Message) error {
 	var firstID, lastID int64
 	for index := range messages {
-		if message := &messages[index]; message.State == MessageStateSubmitted {
+		if message := &messages[index]; message.State == types.MessageStateSubmitted {
 			firstID, lastID = min(cmp.Or(firstID, message.ID), message.ID), max(lastID, message.ID)
 		}
 	}
@@ -34,14 +22,14 @@ func addDeliveryStates(tx *store.Tx, messages []Message) error {
 	for index := range messages {
 		message := &messages[index]
 		switch summary := summaries[message.ID]; {
-		case message.State != MessageStateSubmitted:
+		case message.State != types.MessageStateSubmitted:
 		case summary.Delay != "" || summary.FailedCount > summary.CancelledCount:
-			message.Delivery, message.DeliveryReason = DeliveryWaiting, cmp.Or(summary.Delay, summary.Failure)
+			message.Delivery, message.DeliveryReason = types.DeliveryWaiting, cmp.Or(summary.Delay, summary.Failure)
 		// A cancellation ends the queries, but the user's relay may still deliver what it has queued.
 		case summary.PendingCount+summary.AssumedCount > 0, summary.Count > 0 && summary.CancelledCount == summary.Count:
-			message.Delivery = DeliveryUnconfirmed
+			message.Delivery = types.DeliveryUnconfirmed
 		default:
-			message.Delivery = DeliveryDelivered
+			message.Delivery = types.DeliveryDelivered
 		}
 	}
 	return err

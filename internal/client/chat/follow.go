@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 )
 
@@ -40,7 +41,7 @@ func (c *Service) ReportForeignMessages(tx *store.Tx, storeMail func() error) er
 		tx.OnCommit(func() {
 			// The callbacks of an earlier transaction may have run meanwhile.
 			if row.ID > c.cursor.reportedID.Load() {
-				c.Emit(MessageStored{Message: NewMessage(row)})
+				c.Emit(types.MessageStored{Message: NewMessage(row)})
 			}
 		})
 		return nil

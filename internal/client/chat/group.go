@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
@@ -30,24 +31,16 @@ var (
 	errEmptyGroupName = errors.New("group name is empty")
 )
 
-// Group is a group chat. Every member can change its name and its members.
-type Group struct {
-	ID   string `json:"id"`
-	Name string `json:"name"`
-	// Members includes the user, unless the user has left or was removed.
-	Members []profile.Fingerprint `json:"members"`
-}
-
-func newGroup(state *group.Group) Group {
-	return Group{ID: state.ID, Name: state.Name, Members: state.ListMembers()}
+func newGroup(state *group.Group) types.Group {
+	return types.Group{ID: state.ID, Name: state.Name, Members: state.ListMembers()}
 }
 
 // CreateGroup creates a group of the user and the given contacts. They and the
 // user's other devices learn of it with its first message.
-func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (Group, error) {
+func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (types.Group, error) {
 	state, now := &group.Group{ID: group.NewID()}, group.GetCreationTime()
 	if state.Rename(profile.NormalizeName(name), now); state.Name == "" {
-		return Group{}, errEmptyGroupName
+		return types.Group{}, errEmptyGroupName
 	}
 	state.SetMember(c.Fingerprint(), false, now)
 	err := c.Store.Update(context.Background(), func(tx *store.Tx) error {
@@ -59,7 +52,7 @@ func (c *Service) CreateGroup(name string, members ...profile.Fingerprint) (Grou
 		return tx.PutGroup(state)
 	})
 	if err != nil {
-		return Group{}, err
+		return types.Group{}, err
 	}
 	return newGroup(state), nil
 }
@@ -92,50 +85,50 @@ func (c *Service) setPublicAddress(tx *store.Tx, member *group.Member) error {
 }
 
 // ListGroups returns all groups, ordered by name and then by ID.
-func (c *Service) ListGroups() ([]Group, error) {
+func (c *Service) ListGroups() ([]types.Group, error) {
 	states, err := profile.Read(c.Profile, (*store.Tx).ListGroups)
 	if err != nil {
 		return nil, err
 	}
-	groups := make([]Group, len(states))
+	groups := make([]types.Group, len(states))
 	for index, state := range states {
 		groups[index] = newGroup(state)
 	}
-	slices.SortStableFunc(groups, func(first, second Group) int { return cmp.Compare(first.Name, second.Name) })
+	slices.SortStableFunc(groups, func(first, second types.Group) int { return cmp.Compare(first.Name, second.Name) })
 	return groups, nil
 }
 
 // GetGroup returns the group with the given ID, or ErrGroupNotFound.
-func (c *Service) GetGroup(id string) (Group, error) {
+func (c *Service) GetGroup(id string) (types.Group, error) {
 	state, err := profile.Read(c.Profile, func(tx *store.Tx) (*group.Group, error) { return RequireGroup(tx, id) })
 	if err != nil {
-		return Group{}, err
+		return types.Group{}, err
 	}
 	return newGroup(state), nil
 }
 
 // FindGroup returns the group that query names: by ID, or by name in any letter
 // case. It returns ErrAmbiguousGroup if several have the name.
-func (c *Service) FindGroup(query string) (Group, error) {
+func (c *Service) FindGroup(query string) (types.Group, error) {
 	if match, err := c.GetGroup(query); !errors.Is(err, ErrGroupNotFound) {
 		return match, err
 	}
 	groups, err := c.ListGroups()
-	matches := slices.DeleteFunc(groups, func(entry Group) bool { return !strings.EqualFold(entry.Name, profile.NormalizeName(query)) })
+	matches := slices.DeleteFunc(groups, func(entry types.Group) bool { return !strings.EqualFold(entry.Name, profile.NormalizeName(query)) })
 	switch {
 	case err != nil:
-		return Group{}, err
+		return types.Group{}, err
 	case len(matches) == 0:
-		return Group{}, fmt.Errorf("%w: %q", ErrGroupNotFound, query)
+		return types.Group{}, fmt.Errorf("%w: %q", ErrGroupNotFound, query)
 	case len(matches) > 1:
-		return Group{}, fmt.Errorf("%w %q (%d, among them %s and %s)", ErrAmbiguousGroup, query, len(matches), matches[0].ID, matches[1].ID)
+		return types.Group{}, fmt.Errorf("%w %q (%d, among them %s and %s)", ErrAmbiguousGroup, query, len(matches), matches[0].ID, matches[1].ID)
 	}
 	return matches[0], nil
 }
 
 // AddGroupMember adds a contact to a group. Like the other changes of a group, it
 // sends a message to the members, in the way that SendDraft does.
-func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (Group, error) {
+func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
 	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		if state.HasMember(member) {
 			return "", nil, fmt.Errorf("%s is already a member of %q", member, state.Name)
@@ -149,7 +142,7 @@ func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.
 
 // RemoveGroupMember removes a member, who is told so. With the user's own
 // fingerprint, it leaves the group.
-func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (Group, error) {
+func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
 	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		if !state.HasMember(member) {
 			return "", nil, fmt.Errorf("%s is not a member of %q", member, state.Name)
@@ -175,7 +168,7 @@ func describeMember(state *group.Group, member profile.Fingerprint) string {
 }
 
 // RenameGroup sets the name of a group.
-func (c *Service) RenameGroup(ctx context.Context, id, name string) (Group, error) {
+func (c *Service) RenameGroup(ctx context.Context, id, name string) (types.Group, error) {
 	return c.changeGroup(ctx, id, func(_ *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		headers := group.BuildRenameHeaders(state.Name)
 		if state.Rename(profile.NormalizeName(name), now); state.Name == "" {
@@ -187,10 +180,10 @@ func (c *Service) RenameGroup(ctx context.Context, id, name string) (Group, erro
 
 // changeGroup stores a change together with its message, which goes to the
 // members from before and after the change. The relay's clock dates it, and so orders it among concurrent changes.
-func (c *Service) changeGroup(ctx context.Context, id string, change func(*store.Tx, *group.Group, time.Time) (text string, headers map[string]string, err error)) (result Group, err error) {
+func (c *Service) changeGroup(ctx context.Context, id string, change func(*store.Tx, *group.Group, time.Time) (text string, headers map[string]string, err error)) (result types.Group, err error) {
 	now, err := c.fetchRelayTime(ctx)
 	if err != nil {
-		return Group{}, err
+		return types.Group{}, err
 	}
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
 		state, err := c.requireMembership(tx, id)
@@ -205,7 +198,7 @@ func (c *Service) changeGroup(ctx context.Context, id string, change func(*store
 		return c.queueMessage(tx, &store.Message{Group: id, Text: text, Details: store.MessageDetails{Headers: headers}}, nil, state)
 	})
 	if err != nil {
-		return Group{}, err
+		return types.Group{}, err
 	}
 	c.LogFailure(ctx, "submit messages", c.Hooks.SubmitOutgoing(ctx))
 	return result, nil
@@ -322,8 +315,8 @@ func (c *Service) updateGroup(tx *store.Tx, id string, view *group.View, merge f
 
 // ListGroupsWithBlockedMembers returns the user's groups that a blocked contact is in.
 // A member who uses Delta Chat passes the user's new addresses on to that contact.
-func (c *Service) ListGroupsWithBlockedMembers() ([]Group, error) {
-	return profile.Read(c.Profile, func(tx *store.Tx) (groups []Group, err error) {
+func (c *Service) ListGroupsWithBlockedMembers() ([]types.Group, error) {
+	return profile.Read(c.Profile, func(tx *store.Tx) (groups []types.Group, err error) {
 		isBlocked, err := loadBlockPredicate(tx)
 		if err != nil {
 			return nil, err

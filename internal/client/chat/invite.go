@@ -10,23 +10,13 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/invitation"
 )
-
-// Invitation describes an invite link that the user has accepted.
-type Invitation struct {
-	// Contact is the inviter. The link authenticates their key.
-	Contact profile.Fingerprint `json:"contact"`
-	// Name and GroupName are from the link, and untrusted.
-	Name string `json:"name"`
-	// Group is empty in an invitation to a one-to-one chat.
-	Group     string `json:"group,omitempty"`
-	GroupName string `json:"group_name,omitempty"`
-}
 
 // findInvitation returns nil unless token is that of a valid link.
 func (c *Service) findInvitation(tx *store.Tx, token string) (*store.Invitation, error) {
@@ -95,18 +85,18 @@ func (c *Service) WithdrawInviteLink(groupID string) error {
 // Join accepts an invite link of Vostok or Delta Chat. The inviter becomes a contact, and the
 // user a member of the link's group, once the inviter's device has answered: Sync or Run
 // completes the exchange.
-func (c *Service) Join(ctx context.Context, text string) (Invitation, error) {
+func (c *Service) Join(ctx context.Context, text string) (types.Invitation, error) {
 	link, err := invitation.Parse(text)
 	if err != nil {
-		return Invitation{}, err
+		return types.Invitation{}, err
 	}
 	if link.Fingerprint == c.Fingerprint() {
-		return Invitation{}, errors.New("the invite link is your own")
+		return types.Invitation{}, errors.New("the invite link is your own")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if ctx, err = c.Hooks.Refresh(ctx); err != nil {
-		return Invitation{}, err
+		return types.Invitation{}, err
 	}
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
 		isBlocked, err := loadBlockPredicate(tx)
@@ -131,19 +121,19 @@ func (c *Service) Join(ctx context.Context, text string) (Invitation, error) {
 		return tx.PutHandshake(store.Handshake{Token: link.Token, Recipients: slices.Concat(link.Addresses, contact.Addresses), Link: text})
 	})
 	if err != nil {
-		return Invitation{}, err
+		return types.Invitation{}, err
 	}
 	_, err = c.SubmitHandshakes(ctx)
 	c.LogFailure(ctx, "submit messages", errors.Join(err, c.Hooks.SubmitOutgoing(ctx)))
 	return describeLink(link), nil
 }
 
-func describeLink(link invitation.Link) Invitation {
-	return Invitation{Contact: link.Fingerprint, Name: profile.NormalizeName(link.Name), Group: link.Group, GroupName: profile.NormalizeName(link.GroupName)}
+func describeLink(link invitation.Link) types.Invitation {
+	return types.Invitation{Contact: link.Fingerprint, Name: profile.NormalizeName(link.Name), Group: link.Group, GroupName: profile.NormalizeName(link.GroupName)}
 }
 
 // ListPendingJoins returns the accepted links whose inviter has not yet sent their key.
-func ListPendingJoins(tx *store.Tx) (pending []Invitation, err error) {
+func ListPendingJoins(tx *store.Tx) (pending []types.Invitation, err error) {
 	handshakes, err := tx.ListHandshakes()
 	for _, handshake := range handshakes {
 		if link, err := invitation.Parse(handshake.Link); err == nil && !slices.Contains(pending, describeLink(link)) {

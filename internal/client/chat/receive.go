@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/ledger"
@@ -59,7 +60,7 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 		return c.Hooks.ApplyAccountSync(tx, incoming)
 	}
 	for _, gossip := range received.Gossip {
-		if _, err := c.Contacts.MergeCertificate(tx, gossip.Certificate, contacts.SourceGossip, nil); err != nil {
+		if _, err := c.Contacts.MergeCertificate(tx, gossip.Certificate, types.SourceGossip, nil); err != nil {
 			return err
 		}
 	}
@@ -90,12 +91,12 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 	}
 	if row.ID == 0 {
 		// A replay or a blocked message does not show that its sender is active.
-		_, err := c.Contacts.MergeCertificate(tx, received.Sender, contacts.SourceChat, nil)
+		_, err := c.Contacts.MergeCertificate(tx, received.Sender, types.SourceChat, nil)
 		return err
 	}
 	if isOwn {
 		if row.Kind == store.KindShown {
-			c.EmitOnCommit(tx, MessageSynced{Message: NewMessage(row)})
+			c.EmitOnCommit(tx, types.MessageSynced{Message: NewMessage(row)})
 		}
 		return nil
 	}
@@ -103,7 +104,7 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 		return err
 	}
 	if row.Kind == store.KindShown {
-		c.EmitOnCommit(tx, MessageStored{Message: NewMessage(row), Mailbox: mailbox})
+		c.EmitOnCommit(tx, types.MessageStored{Message: NewMessage(row), Mailbox: mailbox})
 	}
 	if row.Kind == store.KindHandshake {
 		return c.applyStep(tx, incoming)
@@ -124,7 +125,7 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 	}
 	// Messages that the user never sees must not let strangers displace contacts from an update.
 	isUnseen, isStranger := row.Kind != store.KindShown && !isJoinRequest(received.Headers), false
-	_, err = c.Contacts.MergeCertificate(tx, received.Sender, contacts.SourceChat, func(contact *store.Contact) {
+	_, err = c.Contacts.MergeCertificate(tx, received.Sender, types.SourceChat, func(contact *store.Contact) {
 		if isStranger = contact.LastSeen.IsZero() && contact.DeletedAt.IsZero(); isStranger && (isHidden || isUnseen) {
 			seenAt = time.Time{} // The stranger gets updates once the user writes to them.
 		}
@@ -150,7 +151,7 @@ func decodeRow(received *pgpmime.Received, now time.Time) store.Message {
 	row := store.Message{
 		Contact:   received.Sender.Fingerprint(),
 		MessageID: received.MessageID,
-		State:     store.MessageReceived,
+		State:     types.MessageStateReceived,
 		From:      received.From,
 		SentAt:    received.Date,
 		StoredAt:  now,
@@ -236,7 +237,7 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 	received := incoming.Received
 	row, view := c.decodeRowAndView(incoming)
 	if row.Contact == c.Fingerprint() {
-		row.Outgoing, row.State, row.Contact = true, store.MessageSubmitted, ""
+		row.Outgoing, row.State, row.Contact = true, types.MessageStateSubmitted, ""
 		row.Details.Headers = selectStoredHeaders(received.Headers)
 		row.Details.SendDeadline = decodeSendDeadline(row, incoming)
 		if row.Group == "" {

@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 )
 
@@ -20,11 +21,11 @@ func (c *Service) MergeSiblingRevision(tx *store.Tx, revision store.Message) err
 				return err
 			}
 			stored.Text = ""
-			c.EmitOnCommit(tx, MessageDeleted{Message: NewMessage(stored)})
+			c.EmitOnCommit(tx, types.MessageDeleted{Message: NewMessage(stored)})
 			return c.applyRow(tx, &revision)
 		case store.KindShown:
 			if c.amendMessage(&stored, listAppliedAmendments(revision)) {
-				c.EmitOnCommit(tx, MessageChanged{Message: NewMessage(stored)})
+				c.EmitOnCommit(tx, types.MessageChanged{Message: NewMessage(stored)})
 				return tx.SetMessageContent(stored)
 			}
 		}

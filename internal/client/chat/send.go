@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
@@ -25,22 +26,7 @@ const MaxTextSize = 1 << 20
 // ErrContactBlocked means that a message was addressed to a blocked contact.
 var ErrContactBlocked = errors.New("contact is blocked")
 
-// Draft is a message to send. It needs one of Contact and Group, and at least one
-// of Text and File.
-type Draft struct {
-	Contact profile.Fingerprint
-	// Group is the ID of a group that the user is a member of.
-	Group string
-	Text  string
-	// File is nil for none. Delta Chat shows one file per message.
-	File *File
-	// IdempotencyKey, if not empty, makes a repeated call return the message of the
-	// first one instead of sending another. It holds across restarts and, since it
-	// determines the Message-ID, across the user's devices. Each chat has its own keys.
-	IdempotencyKey string
-}
-
-func (d Draft) validate() error {
+func validateDraft(d types.Draft) error {
 	switch {
 	case (d.Contact == "") == (d.Group == ""):
 		return errors.New("a message needs either a contact or a group")
@@ -63,8 +49,8 @@ func validateText(text string, mayBeEmpty bool) error {
 }
 
 // Send is SendDraft for a text to one contact.
-func (c *Service) Send(ctx context.Context, contact profile.Fingerprint, text string) (Message, error) {
-	return c.SendDraft(ctx, Draft{Contact: contact, Text: text})
+func (c *Service) Send(ctx context.Context, contact profile.Fingerprint, text string) (types.Message, error) {
+	return c.SendDraft(ctx, types.Draft{Contact: contact, Text: text})
 }
 
 // SendDraft saves a message and tries to submit it. It returns an error only if
@@ -74,17 +60,17 @@ func (c *Service) Send(ctx context.Context, contact profile.Fingerprint, text st
 // A message is signed, encrypted and addressed when it is submitted, so it goes
 // to the addresses that its recipients have then. If they all fail and the device
 // learns of another, the message is sent there too.
-func (c *Service) SendDraft(ctx context.Context, draft Draft) (Message, error) {
-	messages, err := c.SendDrafts(ctx, []Draft{draft})
+func (c *Service) SendDraft(ctx context.Context, draft types.Draft) (types.Message, error) {
+	messages, err := c.SendDrafts(ctx, []types.Draft{draft})
 	if err != nil {
-		return Message{}, err
+		return types.Message{}, err
 	}
 	return messages[0], nil
 }
 
 // SendDrafts is like SendDraft, but saves all drafts before it submits any. With an error, it
 // returns the messages that it has saved, which stay queued.
-func (c *Service) SendDrafts(ctx context.Context, drafts []Draft) (messages []Message, err error) {
+func (c *Service) SendDrafts(ctx context.Context, drafts []types.Draft) (messages []types.Message, err error) {
 	for _, draft := range drafts {
 		message, err := c.QueueDraft(ctx, draft)
 		if err != nil {
@@ -103,9 +89,9 @@ func (c *Service) SendDrafts(ctx context.Context, drafts []Draft) (messages []Me
 }
 
 // QueueDraft is like SendDraft, but leaves the submission to Sync or Run.
-func (c *Service) QueueDraft(ctx context.Context, draft Draft) (message Message, err error) {
-	if err := draft.validate(); err != nil {
-		return Message{}, err
+func (c *Service) QueueDraft(ctx context.Context, draft types.Draft) (message types.Message, err error) {
+	if err := validateDraft(draft); err != nil {
+		return types.Message{}, err
 	}
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
 		row := store.Message{Contact: draft.Contact, Group: draft.Group, Text: draft.Text}
@@ -125,7 +111,7 @@ func (c *Service) QueueDraft(ctx context.Context, draft Draft) (message Message,
 		return err
 	})
 	if err != nil {
-		return Message{}, err
+		return types.Message{}, err
 	}
 	crashpoint.Reach("client.send.after-queue")
 	return message, nil
@@ -220,7 +206,7 @@ func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []pr
 // group, or nil, and is stored too. selected, unless empty, limits the recipients.
 func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime.Attachment, state *group.Group, selected ...profile.Fingerprint) error {
 	now := c.Clock.Now()
-	row.Outgoing, row.State, row.StoredAt = true, store.MessageQueued, now
+	row.Outgoing, row.State, row.StoredAt = true, types.MessageStateQueued, now
 	row.MessageID = cmp.Or(row.MessageID, pgpmime.NewMessageID())
 	if err := setPosition(tx, row, c.getStampTime()); err != nil {
 		return err
@@ -252,7 +238,7 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 		}
 	}
 	if row.Kind == store.KindShown {
-		c.EmitOnCommit(tx, MessageQueued{Message: NewMessage(*row)})
+		c.EmitOnCommit(tx, types.MessageQueued{Message: NewMessage(*row)})
 	}
 	return c.recordWriting(tx, *row, recipients, time.Time{})
 }

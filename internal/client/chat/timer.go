@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -26,12 +27,6 @@ const (
 	// maxTimerTimestamp leaves room for later changes. A greater value of that header counts as one of Delta Chat's dates.
 	maxTimerTimestamp = 1 << 46
 )
-
-// Chat names a one-to-one chat or a group. It needs one of its fields.
-type Chat struct {
-	Contact profile.Fingerprint
-	Group   string
-}
 
 func isTimerChange(row store.Message) bool {
 	return row.Details.Headers[headerContent] == contentTimerChange
@@ -195,14 +190,14 @@ func (c *Service) MergeContactTimers(tx *store.Tx, timers map[string]store.Timer
 }
 
 // GetTimer returns the time after which new messages of a chat disappear, or 0.
-func (c *Service) GetTimer(chat Chat) (time.Duration, error) {
+func (c *Service) GetTimer(chat types.Chat) (time.Duration, error) {
 	timer, err := profile.Read(c.Profile, func(tx *store.Tx) (store.Timer, error) { return tx.GetTimer(cmp.Or(chat.Group, chat.Contact.String())) })
 	return time.Duration(timer.Seconds) * time.Second, err
 }
 
 // SetTimer makes the later messages of a chat disappear from every member's devices, each
 // duration after that device has stored them. A duration of 0 turns the timer off.
-func (c *Service) SetTimer(ctx context.Context, chat Chat, duration time.Duration) error {
+func (c *Service) SetTimer(ctx context.Context, chat types.Chat, duration time.Duration) error {
 	if (chat.Contact == "") == (chat.Group == "") {
 		return errors.New("a chat needs either a contact or a group")
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
@@ -28,29 +29,8 @@ var (
 	ErrAmbiguousContact = errors.New("several contacts match")
 )
 
-// Contact is a user whose key the profile holds.
-type Contact struct {
-	Fingerprint profile.Fingerprint `json:"fingerprint"`
-	// Name comes from a vCard or from the contact's newest message. It is not
-	// verified, and may be empty.
-	Name string `json:"name"`
-	// Addresses is the contact's signed relay list, newest first. For a key
-	// without one, it is the address that the contact was imported with or
-	// last wrote from.
-	Addresses []profile.Address `json:"addresses"`
-	// Version is the version of the relay list, or 0 if the key has none. It
-	// never decreases.
-	Version uint32 `json:"version"`
-	// LastSeen is the latest of: the arrival of a chat message from the contact, the
-	// time of their vCard, and, to within a day, the user's last message to them.
-	LastSeen time.Time `json:"last_seen"`
-	Blocked  bool      `json:"blocked"`
-	// Bio is what a Delta Chat user says about themselves. It is untrusted.
-	Bio string `json:"bio,omitempty"`
-}
-
-func newContact(row store.Contact) Contact {
-	return Contact{
+func newContact(row store.Contact) types.Contact {
+	return types.Contact{
 		Fingerprint: row.Fingerprint,
 		Name:        row.Name,
 		Addresses:   row.Addresses,
@@ -75,25 +55,17 @@ func (c *Service) ExportContact() ([]byte, error) {
 	}), nil
 }
 
-// ImportResult is the outcome of ImportContacts.
-type ImportResult struct {
-	// Contacts has one entry per usable card, new or not, in the file's order.
-	Contacts []Contact
-	// Rejected has one error per card that was left out.
-	Rejected []error
-}
-
 // ImportContacts stores the contacts of a vCard file, in one transaction. An
 // unusable card blocks no other. A contact counts as seen at the card's REV, or
 // else now. A card with an older relay list leaves the stored list as it is, and no
 // card replaces a name that the user gave. The file may instead hold OpenPGP keys
 // and revocations of contacts' keys.
-func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
+func (c *Service) ImportContacts(reader io.Reader) (types.ImportResult, error) {
 	cards, cardErrors, err := vcard.Parse(reader)
 	if err != nil {
-		return ImportResult{}, err
+		return types.ImportResult{}, err
 	}
-	result := ImportResult{Rejected: cardErrors}
+	result := types.ImportResult{Rejected: cardErrors}
 	err = c.Store.Update(context.Background(), func(tx *store.Tx) error {
 		now, err := c.GetSightingTime(tx, time.Time{})
 		if err != nil {
@@ -117,7 +89,7 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 			if seenAt.IsZero() || seenAt.After(now) {
 				seenAt = now
 			}
-			contact, err := c.MergeCertificate(tx, card.Certificate, SourceVCard, func(contact *store.Contact) {
+			contact, err := c.MergeCertificate(tx, card.Certificate, types.SourceVCard, func(contact *store.Contact) {
 				setCardName(contact, profile.NormalizeName(card.Name))
 				if merged, err := cert.ParseTrusted(contact.Certificate); err == nil && merged.HasRevokedAddress(card.Address) {
 					// The card is older than the stored key. Without another User ID, the address stays.
@@ -139,7 +111,7 @@ func (c *Service) ImportContacts(reader io.Reader) (ImportResult, error) {
 		return c.Hooks.QueueContactChanges(tx, fingerprints...)
 	})
 	if err != nil {
-		return ImportResult{}, err
+		return types.ImportResult{}, err
 	}
 	return result, nil
 }
@@ -160,8 +132,8 @@ func verifyRevocation(tx *store.Tx, revocation cert.Revocation) (*cert.Certifica
 
 // ListContacts returns all contacts, blocked ones included, ordered by name and
 // then by fingerprint.
-func (c *Service) ListContacts() ([]Contact, error) {
-	contacts := []Contact{}
+func (c *Service) ListContacts() ([]types.Contact, error) {
+	contacts := []types.Contact{}
 	err := c.Store.View(context.Background(), func(tx *store.Tx) error {
 		return tx.ScanContacts(func(row store.Contact) error {
 			if !row.IsDeleted() || row.Blocked {
@@ -173,7 +145,7 @@ func (c *Service) ListContacts() ([]Contact, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(contacts, func(first, second Contact) int {
+	slices.SortFunc(contacts, func(first, second types.Contact) int {
 		return cmp.Or(cmp.Compare(first.Name, second.Name), cmp.Compare(first.Fingerprint, second.Fingerprint))
 	})
 	return contacts, nil
@@ -181,7 +153,7 @@ func (c *Service) ListContacts() ([]Contact, error) {
 
 // GetContact returns the contact with the given fingerprint, or
 // ErrContactNotFound.
-func (c *Service) GetContact(fingerprint profile.Fingerprint) (Contact, error) {
+func (c *Service) GetContact(fingerprint profile.Fingerprint) (types.Contact, error) {
 	row, err := profile.Read(c.Profile, func(tx *store.Tx) (store.Contact, error) { return RequireContact(tx, fingerprint) })
 	return newContact(row), err
 }
@@ -201,19 +173,19 @@ func RequireContact(tx *store.Tx, fingerprint profile.Fingerprint) (store.Contac
 //
 // Anyone can claim any name or address, so FindContact never picks among several
 // matches: it returns ErrAmbiguousContact, unless only one is not blocked.
-func (c *Service) FindContact(query string) (Contact, error) {
+func (c *Service) FindContact(query string) (types.Contact, error) {
 	matches, err := c.FindContacts([]string{query})
 	if err != nil {
-		return Contact{}, err
+		return types.Contact{}, err
 	}
 	return matches[0], nil
 }
 
 // FindContacts is FindContact for each of queries, in one pass over the contacts.
-func (c *Service) FindContacts(queries []string) ([]Contact, error) {
-	return profile.Read(c.Profile, func(tx *store.Tx) ([]Contact, error) {
+func (c *Service) FindContacts(queries []string) ([]types.Contact, error) {
+	return profile.Read(c.Profile, func(tx *store.Tx) ([]types.Contact, error) {
 		index := newContactIndex(tx, queries)
-		results := make([]Contact, len(queries))
+		results := make([]types.Contact, len(queries))
 		for queryIndex, query := range queries {
 			row, err := index.findContact(query)
 			if err != nil {

@@ -3,6 +3,7 @@ package contacts
 import (
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -22,7 +23,7 @@ func (c *Service) AddGroupMember(tx *store.Tx, member group.Member) error {
 	}
 	cached, err := tx.GetKnownCertificate(member.Fingerprint)
 	if cached != nil {
-		_, err = c.MergeCertificate(tx, cached, SourceGossip, nil)
+		_, err = c.MergeCertificate(tx, cached, types.SourceGossip, nil)
 	}
 	return err
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
@@ -21,7 +22,7 @@ const maxFormerAddresses = 10
 // the source says about them. Without one, as for updates and gossip, the
 // certificate of a stranger is only cached, so that it wins over an older vCard
 // that is imported later. The result is the zero Contact in that case.
-func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, source CertificateSource, edit func(*store.Contact)) (store.Contact, error) {
+func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, source types.CertificateSource, edit func(*store.Contact)) (store.Contact, error) {
 	fingerprint := incoming.Fingerprint()
 	if fingerprint == c.Fingerprint() {
 		return store.Contact{}, nil
@@ -82,7 +83,7 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 	if edit != nil {
 		edit(&contact)
 	}
-	if isContact && edit != nil && source != SourceChat {
+	if isContact && edit != nil && source != types.SourceChat {
 		if err := confirmSighting(tx, fingerprint); err != nil {
 			return contact, err
 		}
@@ -93,8 +94,8 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 	if isContact && !changed && slices.Equal(previous.Addresses, contact.Addresses) {
 		return contact, nil
 	}
-	c.EmitOnCommit(tx, ContactUpdated{Contact: newContact(contact), PreviousVersion: previous.Version, Source: source})
-	if source == SourceLookup {
+	c.EmitOnCommit(tx, types.ContactUpdated{Contact: newContact(contact), PreviousVersion: previous.Version, Source: source})
+	if source == types.SourceLookup {
 		if err := c.Hooks.QueueContactChanges(tx, fingerprint); err != nil {
 			return contact, err
 		}

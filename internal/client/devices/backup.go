@@ -11,6 +11,7 @@ import (
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 	"github.com/ProtonMail/go-crypto/openpgp/s2k"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/chat"
@@ -64,19 +65,9 @@ func (c *Service) Backup(ctx context.Context, path, passphrase string) error {
 	})
 }
 
-// RestoreOptions modify the restore of a backup.
-type RestoreOptions struct {
-	Passphrase string
-	// DeviceName is for ListDevices. The default is that of the original device.
-	DeviceName string
-	// KeepOriginal leaves the device that wrote the backup linked. Otherwise it is
-	// removed, so that the relays do not fill up with mail for it.
-	KeepOriginal bool
-}
-
 // Restore creates the store in directory from the output of Backup, as a new device.
 // prepare runs in the transaction that does so.
-func (c *Service) Restore(ctx context.Context, directory string, backup io.Reader, options RestoreOptions, prepare func(*store.Tx) error) error {
+func (c *Service) Restore(ctx context.Context, directory string, backup io.Reader, options types.RestoreOptions, prepare func(*store.Tx) error) error {
 	if err := store.CheckNoProfile(directory); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
@@ -42,33 +43,22 @@ var (
 	ErrDeviceNotFound = errors.New("no such device")
 )
 
-// Device is an installation that shares the user's key and mailboxes.
-type Device struct {
-	ID       profile.DeviceID `json:"id"`
-	Name     string           `json:"name"`
-	LinkedAt time.Time        `json:"linked_at"`
-	// Current is true for the device of this profile.
-	Current bool `json:"current"`
-	// Reserved is true for a link file that no device is known to have imported.
-	Reserved bool `json:"reserved"`
-}
-
 // ListDevices returns the linked devices, oldest first, as of the last Sync.
-func (c *Service) ListDevices() ([]Device, error) {
+func (c *Service) ListDevices() ([]types.Device, error) {
 	a, err := c.Records.ReadAccount()
 	if err != nil {
 		return nil, err
 	}
-	devices := []Device{}
+	devices := []types.Device{}
 	for _, device := range a.State.Devices {
 		if a.State.IsLinked(device) {
-			devices = append(devices, Device{
+			devices = append(devices, types.Device{
 				ID: device.ID, Name: device.Name, LinkedAt: device.LinkedAt.Time(),
 				Current: device.ID == c.GetDeviceID(), Reserved: device.Reserved,
 			})
 		}
 	}
-	slices.SortStableFunc(devices, func(first, second Device) int { return first.LinkedAt.Compare(second.LinkedAt) })
+	slices.SortStableFunc(devices, func(first, second types.Device) int { return first.LinkedAt.Compare(second.LinkedAt) })
 	return devices, nil
 }
 
@@ -173,21 +163,21 @@ func (c *Service) createDevice(ctx context.Context, directory string, snapshot i
 // RemoveDevice unlinks the device that query names, by ID, by the start of its ID
 // or by name, so that the relays keep no more mail for it. The device stops when
 // it learns of this, but it still holds the key: removal does not lock out a thief.
-func (c *Service) RemoveDevice(ctx context.Context, query string) (Device, error) {
+func (c *Service) RemoveDevice(ctx context.Context, query string) (types.Device, error) {
 	devices, err := c.ListDevices()
 	query = profile.NormalizeName(query)
-	matches := slices.DeleteFunc(devices, func(device Device) bool {
+	matches := slices.DeleteFunc(devices, func(device types.Device) bool {
 		return query == "" || (!strings.HasPrefix(string(device.ID), strings.ToLower(query)) && !strings.EqualFold(device.Name, query))
 	})
 	switch {
 	case err != nil:
-		return Device{}, err
+		return types.Device{}, err
 	case len(matches) == 0:
-		return Device{}, fmt.Errorf("%w: %q", ErrDeviceNotFound, query)
+		return types.Device{}, fmt.Errorf("%w: %q", ErrDeviceNotFound, query)
 	case len(matches) > 1:
-		return Device{}, fmt.Errorf("%d devices match %q; name one by its ID", len(matches), query)
+		return types.Device{}, fmt.Errorf("%d devices match %q; name one by its ID", len(matches), query)
 	case matches[0].Current:
-		return Device{}, errors.New("a device cannot remove itself; remove it on another device")
+		return types.Device{}, errors.New("a device cannot remove itself; remove it on another device")
 	}
 	removed := matches[0]
 	err = c.updateDevices(ctx, func(_ *store.Tx, state *account.State) error {
@@ -201,7 +191,7 @@ func (c *Service) RemoveDevice(ctx context.Context, query string) (Device, error
 		return nil
 	})
 	if err != nil {
-		return Device{}, err
+		return types.Device{}, err
 	}
 	c.publishDevices(ctx)
 	return removed, nil

@@ -3,33 +3,32 @@ package engine
 import (
 	"context"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/automove"
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
 
 // AddGroupMember is the method of package client, which reads before it acts.
-func (c *Client) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (chat.Group, error) {
+func (c *Client) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ctx, err := c.refresh(ctx, sendRefreshTimeout)
 	if err != nil {
-		return chat.Group{}, err
+		return types.Group{}, err
 	}
 	return c.Chat.AddGroupMember(ctx, id, member)
 }
 
 // RemoveGroupMember is the method of package client, which reads before it acts.
-func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (chat.Group, error) {
+func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ctx, err := c.refresh(ctx, sendRefreshTimeout)
 	if err != nil {
-		return chat.Group{}, err
+		return types.Group{}, err
 	}
 	changed, err := c.Chat.RemoveGroupMember(ctx, id, member)
 	c.publishInviteEnd(ctx, id)
@@ -37,34 +36,34 @@ func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profil
 }
 
 // RenameGroup is the method of package client, which reads before it acts.
-func (c *Client) RenameGroup(ctx context.Context, id string, name string) (chat.Group, error) {
+func (c *Client) RenameGroup(ctx context.Context, id string, name string) (types.Group, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ctx, err := c.refresh(ctx, sendRefreshTimeout)
 	if err != nil {
-		return chat.Group{}, err
+		return types.Group{}, err
 	}
 	return c.Chat.RenameGroup(ctx, id, name)
 }
 
 // Send is SendDraft for a text to one contact.
-func (c *Client) Send(ctx context.Context, contact profile.Fingerprint, text string) (chat.Message, error) {
-	return c.SendDraft(ctx, chat.Draft{Contact: contact, Text: text})
+func (c *Client) Send(ctx context.Context, contact profile.Fingerprint, text string) (types.Message, error) {
+	return c.SendDraft(ctx, types.Draft{Contact: contact, Text: text})
 }
 
 // SendDraft is the method of package client, which reads before it acts.
-func (c *Client) SendDraft(ctx context.Context, draft chat.Draft) (chat.Message, error) {
+func (c *Client) SendDraft(ctx context.Context, draft types.Draft) (types.Message, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ctx, err := c.refresh(ctx, sendRefreshTimeout)
 	if err != nil {
-		return chat.Message{}, err
+		return types.Message{}, err
 	}
 	return c.Chat.SendDraft(ctx, draft)
 }
 
 // SendDrafts is the method of package client, which reads before it acts.
-func (c *Client) SendDrafts(ctx context.Context, drafts []chat.Draft) ([]chat.Message, error) {
+func (c *Client) SendDrafts(ctx context.Context, drafts []types.Draft) ([]types.Message, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ctx, err := c.refresh(ctx, sendRefreshTimeout)
@@ -75,17 +74,17 @@ func (c *Client) SendDrafts(ctx context.Context, drafts []chat.Draft) ([]chat.Me
 }
 
 // Move is the method of package client, which also confirms the drains.
-func (c *Client) Move(ctx context.Context, relay string, options move.Options) (move.ChangeResult, error) {
+func (c *Client) Move(ctx context.Context, relay string, options types.MoveOptions) (types.ChangeResult, error) {
 	return c.changeList(ctx, relay, func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveMove(ctx, relay, options) })
 }
 
 // AddAddress is the method of package client, which also confirms the drains.
-func (c *Client) AddAddress(ctx context.Context, relay string) (move.ChangeResult, error) {
+func (c *Client) AddAddress(ctx context.Context, relay string) (types.ChangeResult, error) {
 	return c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveAddition(ctx, relay) })
 }
 
 // RemoveAddress is the method of package client, which also confirms the drains.
-func (c *Client) RemoveAddress(ctx context.Context, text string) (move.ChangeResult, error) {
+func (c *Client) RemoveAddress(ctx context.Context, text string) (types.ChangeResult, error) {
 	return c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveRemoval(ctx, text) })
 }
 
@@ -98,9 +97,9 @@ func (c *Client) ExportDevice(ctx context.Context, path string) error {
 }
 
 // RemoveDevice is the method of package client, which reads before it acts.
-func (c *Client) RemoveDevice(ctx context.Context, query string) (devices.Device, error) {
+func (c *Client) RemoveDevice(ctx context.Context, query string) (types.Device, error) {
 	if err := c.refreshAccount(ctx); err != nil {
-		return devices.Device{}, err
+		return types.Device{}, err
 	}
 	return c.Devices.RemoveDevice(ctx, query)
 }
@@ -108,18 +107,18 @@ func (c *Client) RemoveDevice(ctx context.Context, query string) (devices.Device
 // changeList fetches before save runs, so that the connection to each mailbox also carries
 // the requests of the change. A move to onlyRelay does not try a second way to the other
 // relays whose login fails: they may be overloaded by everyone who is leaving.
-func (c *Client) changeList(ctx context.Context, onlyRelay string, save func(context.Context) (*move.SavedChange, error)) (move.ChangeResult, error) {
+func (c *Client) changeList(ctx context.Context, onlyRelay string, save func(context.Context) (*move.SavedChange, error)) (types.ChangeResult, error) {
 	skipped := &profile.SkipList{}
 	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, skipped))
 	defer cancel()
 	defer c.HTTPTransport.CloseIdleConnections()
 	if _, err := c.refresh(ctx, changeRefreshTimeout); err != nil {
-		return move.ChangeResult{}, err
+		return types.ChangeResult{}, err
 	}
 	if domain, err := address.ParseRelay(onlyRelay); err == nil {
 		facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
 		if err != nil {
-			return move.ChangeResult{}, err
+			return types.ChangeResult{}, err
 		}
 		skipped.Exempt(domain)
 		for _, relay := range facts.Relays {
@@ -130,14 +129,14 @@ func (c *Client) changeList(ctx context.Context, onlyRelay string, save func(con
 	}
 	// The account record may name further mailboxes.
 	if err := c.Moves.MergeAccountRecord(ctx); err != nil {
-		return move.ChangeResult{}, err
+		return types.ChangeResult{}, err
 	}
 	if _, err := c.refresh(ctx, changeRefreshTimeout); err != nil {
-		return move.ChangeResult{}, err
+		return types.ChangeResult{}, err
 	}
 	saved, err := save(ctx)
 	if err != nil {
-		return move.ChangeResult{}, err
+		return types.ChangeResult{}, err
 	}
 	if created, info := saved.GetSignUp(); created != "" {
 		// The relay may die before this device is online again.

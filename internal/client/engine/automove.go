@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/move"
@@ -40,8 +41,8 @@ func (c *Client) loadAutoMoveInput(tx *store.Tx) (automove.Input, error) {
 }
 
 // ListAutoMoves is the method of package client.
-func (c *Client) ListAutoMoves() ([]automove.Move, error) {
-	return profile.Read(c.Profile, func(tx *store.Tx) ([]automove.Move, error) {
+func (c *Client) ListAutoMoves() ([]types.AutoMove, error) {
+	return profile.Read(c.Profile, func(tx *store.Tx) ([]types.AutoMove, error) {
 		a, accountErr := records.LoadAccount(tx)
 		input, err := c.loadAutoMoveInput(tx)
 		if err := errors.Join(accountErr, err); err != nil {
@@ -61,10 +62,10 @@ func (c *Client) decideAutoMoves() ([]automove.Decision, error) {
 	previous := c.reportedMoves.Swap(&moves)
 	for _, planned := range moves {
 		// The time of a move after an outage varies a little between reports.
-		if previous == nil || !slices.ContainsFunc(*previous, func(reported automove.Move) bool {
+		if previous == nil || !slices.ContainsFunc(*previous, func(reported types.AutoMove) bool {
 			return reported.Address == planned.Address && reported.State == planned.State && reported.At.Sub(planned.At).Abs() < time.Minute
 		}) {
-			c.Emit(automove.Planned{Move: planned})
+			c.Emit(types.AutoMovePlanned{Move: planned})
 		}
 	}
 	return automove.Decide(input), nil

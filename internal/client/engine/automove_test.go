@@ -12,13 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
-	"example.org/vostok/internal/client/automove"
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/profile"
-	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/network"
@@ -35,7 +32,7 @@ func planAutoMove(t *testing.T, suggested []string, devices ...*testDevice) {
 	for _, device := range devices {
 		relays.WaitUntil("the device has planned a move", func() bool {
 			syncDevices(device)
-			return len(listEvents[automove.Planned](device)) > 0
+			return len(listEvents[types.AutoMovePlanned](device)) > 0
 		})
 	}
 }
@@ -49,10 +46,10 @@ func (d *testDevice) requireDomains(expected ...string) {
 	}
 }
 
-func (d *testDevice) requireAutoMoves(expected ...automove.State) []automove.Move {
+func (d *testDevice) requireAutoMoves(expected ...types.AutoMoveState) []types.AutoMove {
 	d.t.Helper()
 	moves, err := d.ListAutoMoves()
-	if err != nil || !slices.EqualFunc(moves, expected, func(listed automove.Move, state automove.State) bool { return listed.State == state }) {
+	if err != nil || !slices.EqualFunc(moves, expected, func(listed types.AutoMove, state types.AutoMoveState) bool { return listed.State == state }) {
 		d.t.Fatalf("ListAutoMoves = %+v, %v; expected the states %v", moves, err, expected)
 	}
 	return moves
@@ -72,20 +69,20 @@ func TestAutoMoveReplacesOnlyTheClosingAddressAndTellsEachDevice(t *testing.T) {
 	phone := laptop.linkSibling()
 	planAutoMove(t, []string{"relay2.test", "relay3.test"}, laptop, phone)
 	laptop.requireDomains("relay2.test", "relay1.test")
-	if first, second := laptop.requireAutoMoves(automove.StatePlanned), phone.requireAutoMoves(automove.StatePlanned); !first[0].At.Equal(second[0].At) {
+	if first, second := laptop.requireAutoMoves(types.AutoMoveStatePlanned), phone.requireAutoMoves(types.AutoMoveStatePlanned); !first[0].At.Equal(second[0].At) {
 		t.Errorf("the devices plan %+v and %+v, expected the same time", first, second)
 	}
 	passSpread(relays)
 	syncDevices(phone, laptop)
 	for _, device := range []*testDevice{phone, laptop} {
 		device.requireDomains("relay3.test", "relay2.test")
-		device.requireAutoMoves(automove.StateDone)
-		planned, replaced := listEvents[automove.Planned](device), listEvents[records.AddressReplaced](device)
+		device.requireAutoMoves(types.AutoMoveStateDone)
+		planned, replaced := listEvents[types.AutoMovePlanned](device), listEvents[types.AddressReplaced](device)
 		if len(planned) != 1 || len(replaced) != 1 || device.countAutomaticChanges() != 1 {
 			t.Errorf("events are %+v and %+v, expected one of each, and one change", planned, replaced)
 		}
 	}
-	if slices.ContainsFunc(listEvents[records.AnnouncementChanged](laptop), func(event records.AnnouncementChanged) bool { return event.IsFromOtherDevice }) {
+	if slices.ContainsFunc(listEvents[types.AnnouncementChanged](laptop), func(event types.AnnouncementChanged) bool { return event.IsFromOtherDevice }) {
 		t.Error("the automatic move is reported as a change by another device")
 	}
 	if status, err := phone.GetStatus(t.Context()); err != nil || len(status.Drains) != 1 || !status.Drains[0].Forwarding {
@@ -101,8 +98,8 @@ func replaceSimultaneously(t *testing.T, devices []*testDevice, targets []string
 	proposals.Add(len(devices))
 	for index, device := range devices {
 		arrive := sync.OnceFunc(proposals.Done)
-		device.Options.OnEvent = func(event profile.Event) {
-			if _, isProposal := event.(move.ChangeProposed); isProposal {
+		device.Options.OnEvent = func(event types.Event) {
+			if _, isProposal := event.(types.ChangeProposed); isProposal {
 				arrive()
 				proposals.Wait()
 			}
@@ -268,8 +265,8 @@ func TestLosingDeviceLeavesNoChangeOnARecordRelayThatDoesNotAnswer(t *testing.T)
 	directAPI := phone.API
 	phone.API = api.NewClient(lostReplyTransport{phone.Tunnels, "relay4.test"})
 	replaced := phone.getFirstLogin().Address
-	phone.Options.OnEvent = func(event profile.Event) {
-		if _, isProposal := event.(move.ChangeProposed); isProposal {
+	phone.Options.OnEvent = func(event types.Event) {
+		if _, isProposal := event.(types.ChangeProposed); isProposal {
 			relays.Stop(3)
 			replaceSimultaneously(t, []*testDevice{laptop}, []string{"relay2.test"})
 			relays.Restart(3)
@@ -290,7 +287,7 @@ func TestRelayThatWithholdsAHiddenMoveCannotMoveASibling(t *testing.T) {
 	phone := laptop.linkSibling()
 	planAutoMove(t, []string{"relay2.test"}, phone)
 	left := phone.getFirstLogin().Address
-	_, err := laptop.Move(t.Context(), "relay3.test", move.Options{NoForward: true})
+	_, err := laptop.Move(t.Context(), "relay3.test", types.MoveOptions{NoForward: true})
 	requireNoError(t, err)
 	passSpread(relays)
 	phone.API = api.NewClient(staleRecordTransport{phone.Tunnels})
@@ -306,11 +303,11 @@ func TestNoticeSuggestsNoRelayThatTheUserHasLeft(t *testing.T) {
 	announceClosing(t, relays, 1, "relay1.test", "relay3.test")
 	relays.WaitUntil("the device has the notice", func() bool {
 		syncDevices(alice)
-		return len(listEvents[ShutdownAnnounced](alice)) > 0
+		return len(listEvents[types.ShutdownAnnounced](alice)) > 0
 	})
 	notices, err := alice.ListShutdownNotices()
 	requireNoError(t, err)
-	for _, notice := range []ShutdownNotice{notices[0], listEvents[ShutdownAnnounced](alice)[0].Notice} {
+	for _, notice := range []types.ShutdownNotice{notices[0], listEvents[types.ShutdownAnnounced](alice)[0].Notice} {
 		if !slices.Equal(notice.SuggestedRelays, []string{"relay3.test"}) {
 			t.Errorf("SuggestedRelays = %v, expected only relay3.test", notice.SuggestedRelays)
 		}
@@ -320,7 +317,7 @@ func TestNoticeSuggestsNoRelayThatTheUserHasLeft(t *testing.T) {
 func TestAutoMoveLeavesAMinimalRelayWithItsMail(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	bob.importDevice(alice)
-	bob.sendText(alice, "before the closing date", chat.MessageStateSubmitted)
+	bob.sendText(alice, "before the closing date", types.MessageStateSubmitted)
 	announceClosing(t, relays, 0, "relay2.test")
 	relays.WaitUntilSettled()
 	relays.Minimize(0)
@@ -332,13 +329,13 @@ func TestAutoMoveLeavesAMinimalRelayWithItsMail(t *testing.T) {
 func TestAutoMoveTriesTheNextTargetAndReportsIfAllRefuse(t *testing.T) {
 	relays, alice, _ := startChat(t, 3)
 	planAutoMove(t, []string{"relay2.test", "relay3.test"}, alice)
-	last := alice.requireAutoMoves(automove.StatePlanned)[0].Targets[1]
+	last := alice.requireAutoMoves(types.AutoMoveStatePlanned)[0].Targets[1]
 	for index := 1; index < 3; index++ {
 		announceClosing(t, relays, index)
 	}
 	passSpread(relays)
 	syncInTurn(alice)
-	if planned := alice.requireAutoMoves(automove.StatePlanned)[0]; planned.Problem == "" {
+	if planned := alice.requireAutoMoves(types.AutoMoveStatePlanned)[0]; planned.Problem == "" {
 		t.Errorf("the move is %+v, expected the refusals as its problem", planned)
 	}
 	_, err := relays.Server(slices.Index([]string{"relay1.test", "relay2.test", "relay3.test"}, last)).SetShutdown(t.Context(), nil)
@@ -358,7 +355,7 @@ func TestAutoMoveIsCancelled(t *testing.T) {
 			return err
 		}, "relay1.test"},
 		"by a sibling's move": {func(t *testing.T, sibling *testDevice) error {
-			_, err := sibling.Move(t.Context(), "relay3.test", move.Options{})
+			_, err := sibling.Move(t.Context(), "relay3.test", types.MoveOptions{})
 			return err
 		}, "relay3.test"},
 		"by a sibling's setting": {func(t *testing.T, sibling *testDevice) error {
@@ -373,7 +370,7 @@ func TestAutoMoveIsCancelled(t *testing.T) {
 			relays, laptop, _ := startChat(t, 3)
 			phone := laptop.linkSibling()
 			planAutoMove(t, []string{"relay2.test"}, phone, laptop)
-			planned := laptop.requireAutoMoves(automove.StatePlanned)[0]
+			planned := laptop.requireAutoMoves(types.AutoMoveStatePlanned)[0]
 			requireNoError(t, test.cancel(t, phone))
 			passSpread(relays)
 			if err := laptop.replaceAddress(t.Context(), planned.Address); !errors.Is(err, errNotDue) {
@@ -421,7 +418,7 @@ func TestDeadRelayIsReplacedAfterAPartnerReportsThreeDays(t *testing.T) {
 			return err == nil && time.Duration(report.Duration-before.Duration) > 40*time.Hour
 		})
 	}
-	alice.requireAutoMoves(automove.StatePlanned)
+	alice.requireAutoMoves(types.AutoMoveStatePlanned)
 	syncInTurn(alice)
 	alice.requireDomains("relay2.test")
 	if status, err := alice.GetStatus(t.Context()); err != nil || len(status.Drains) != 1 {

@@ -5,14 +5,14 @@ import (
 	"errors"
 	"io"
 
-	"example.org/vostok/internal/client/devices"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/locate"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
 
 // Restore creates a profile in directory from the output of Backup.
-func Restore(ctx context.Context, directory string, backup io.Reader, restoreOptions devices.RestoreOptions, options profile.Options) (*Client, error) {
+func Restore(ctx context.Context, directory string, backup io.Reader, restoreOptions types.RestoreOptions, options types.Options) (*Client, error) {
 	c := newClient(options)
 	prepare := func(tx *store.Tx) error {
 		return errors.Join(c.Siblings.RequestComparison(tx), locate.RequestAllLookups(tx),

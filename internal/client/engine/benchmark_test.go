@@ -14,7 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -59,7 +59,7 @@ func BenchmarkApplyUpdates(b *testing.B) {
 			b.ReportMetric(float64((getProcessCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
 			appliedCount := 0
 			for _, event := range d.events {
-				if _, isUpdate := event.(contacts.ContactUpdated); isUpdate {
+				if _, isUpdate := event.(types.ContactUpdated); isUpdate {
 					appliedCount++
 				}
 			}
@@ -181,7 +181,7 @@ func BenchmarkCommands(b *testing.B) {
 		for index := range 100_000 {
 			user := r.users[index%len(r.users)]
 			_, _, err := tx.InsertMessage(store.Message{
-				Contact: user.Identity.Fingerprint(), MessageID: pgpmime.NewMessageID(), State: store.MessageReceived,
+				Contact: user.Identity.Fingerprint(), MessageID: pgpmime.NewMessageID(), State: types.MessageStateReceived,
 				From: user.Address, SentAt: time.Now(), StoredAt: time.Now(), Text: fmt.Sprintf("%080d", index),
 			})
 			if err != nil {

@@ -6,7 +6,7 @@ import (
 	"net"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/network"
 )
 
@@ -30,7 +30,7 @@ func TestMailPassesOverTheHTTPSPortIfItsOwnPortsAreBlocked(t *testing.T) {
 			})
 			alice = alice.adoptClient(Open(alice.directory, options))
 			// A mail of this size does not use the IMAP connection.
-			_, err := alice.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "question", File: &chat.File{Name: "a", Data: make([]byte, 100_000)}})
+			_, err := alice.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "question", File: &types.File{Name: "a", Data: make([]byte, 100_000)}})
 			requireNoError(t, err)
 			syncDevices(alice)
 			relays.WaitUntilSettled()

@@ -6,16 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/relay"
 )
 
-func (d *testDevice) expectStates(expected ...chat.MessageState) {
+func (d *testDevice) expectStates(expected ...types.MessageState) {
 	d.t.Helper()
-	messages, err := d.ListMessages(chat.MessageQuery{})
-	var states []chat.MessageState
+	messages, err := d.ListMessages(types.MessageQuery{})
+	var states []types.MessageState
 	for _, message := range messages {
 		states = append(states, message.State)
 	}
@@ -26,10 +26,10 @@ func (d *testDevice) expectStates(expected ...chat.MessageState) {
 
 func TestRestoreSendsNoCancelledMessage(t *testing.T) {
 	t.Parallel()
-	for name, cancel := range map[string]func(*testDevice, chat.Message) error{
-		"contact deleted": func(d *testDevice, message chat.Message) error { return d.DeleteContact(message.Contact) },
-		"contact blocked": func(d *testDevice, message chat.Message) error { return d.Block(message.Contact) },
-		"message deleted": func(d *testDevice, message chat.Message) error {
+	for name, cancel := range map[string]func(*testDevice, types.Message) error{
+		"contact deleted": func(d *testDevice, message types.Message) error { return d.DeleteContact(message.Contact) },
+		"contact blocked": func(d *testDevice, message types.Message) error { return d.Block(message.Contact) },
+		"message deleted": func(d *testDevice, message types.Message) error {
 			_, err := d.DeleteMessage(d.t.Context(), message.ID)
 			return err
 		},
@@ -38,8 +38,8 @@ func TestRestoreSendsNoCancelledMessage(t *testing.T) {
 			relays, laptop, bob := startChat(t, 2)
 			carol := createTestDevice(t, relays, 1)
 			laptop.importDevice(carol)
-			message, bobErr := laptop.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
-			_, err := laptop.QueueDraft(t.Context(), chat.Draft{Contact: carol.Fingerprint(), Text: "2"})
+			message, bobErr := laptop.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
+			_, err := laptop.QueueDraft(t.Context(), types.Draft{Contact: carol.Fingerprint(), Text: "2"})
 			backup := laptop.writeBackup()
 			requireNoError(t, errors.Join(bobErr, err, cancel(laptop, message), laptop.PublishContactChanges(t.Context())))
 			restored := laptop.restoreFrom(backup, false)
@@ -49,7 +49,7 @@ func TestRestoreSendsNoCancelledMessage(t *testing.T) {
 				row, _, err := tx.GetMessage(message.ID)
 				return row, err
 			})
-			if err != nil || row.From != "" || row.State != chat.MessageStateFailed {
+			if err != nil || row.From != "" || row.State != types.MessageStateFailed {
 				t.Errorf("the message is %s from %q, expected it to fail unsent; error %v", row.State, row.From, err)
 			}
 		})
@@ -59,17 +59,17 @@ func TestRestoreSendsNoCancelledMessage(t *testing.T) {
 func TestCancelledMessageReachesSiblingsAsFailed(t *testing.T) {
 	_, laptop, bob := startChat(t, 2)
 	phone, backup := laptop.linkSibling(), laptop.writeBackup()
-	laptop.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "1", File: &chat.File{Name: "a", Data: []byte("a")}})
-	_, err := laptop.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "2", File: &chat.File{Name: "b", Data: []byte("b")}})
+	laptop.sendDraft(types.Draft{Contact: bob.Fingerprint(), Text: "1", File: &types.File{Name: "a", Data: []byte("a")}})
+	_, err := laptop.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "2", File: &types.File{Name: "b", Data: []byte("b")}})
 	requireNoError(t, errors.Join(err, laptop.Block(bob.Fingerprint())))
 	syncInTurn(laptop, phone)
-	phone.expectStates(chat.MessageStateSubmitted, chat.MessageStateFailed)
+	phone.expectStates(types.MessageStateSubmitted, types.MessageStateFailed)
 	expectConvergence(laptop, phone)
 
 	requireNoError(t, phone.Unblock(bob.Fingerprint()))
 	restored := laptop.restoreFrom(backup, false)
 	runComparison(restored, phone)
-	restored.expectStates(chat.MessageStateSubmitted, chat.MessageStateFailed)
+	restored.expectStates(types.MessageStateSubmitted, types.MessageStateFailed)
 	if actual, expected := restored.readAllFiles(), laptop.readAllFiles(); !reflect.DeepEqual(actual, expected) {
 		t.Errorf("files = %v, expected %v", actual, expected)
 	}
@@ -78,21 +78,21 @@ func TestCancelledMessageReachesSiblingsAsFailed(t *testing.T) {
 
 func TestCancelledMessageThatASiblingHasSentCountsAsSubmitted(t *testing.T) {
 	_, laptop, bob := startChat(t, 2)
-	_, err := laptop.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	_, err := laptop.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	phone := laptop.restoreFrom(laptop.writeBackup(), true)
 	syncInTurn(phone)
 	requireNoError(t, errors.Join(err, laptop.Block(bob.Fingerprint()), laptop.Outgoing.Review(t.Context())))
-	laptop.expectStates(chat.MessageStateFailed)
+	laptop.expectStates(types.MessageStateFailed)
 	syncInTurn(laptop)
-	laptop.expectStates(chat.MessageStateSubmitted)
+	laptop.expectStates(types.MessageStateSubmitted)
 }
 
 func TestCancelledMessageBringsItsGroup(t *testing.T) {
 	relays, laptop, bob := startChat(t, 2)
 	phone, offline := laptop.linkSibling(), laptop.openOfflineChat()
 	group := laptop.requireGroup(laptop.CreateGroup("a", bob.Fingerprint()))
-	timerErr := offline.SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour)
-	_, err := laptop.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: "1"})
+	timerErr := offline.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour)
+	_, err := laptop.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "1"})
 	requireNoError(t, errors.Join(timerErr, err, laptop.Block(bob.Fingerprint())))
 	syncInTurn(laptop, phone)
 	phone.expectTexts("1", hourTimerText)
@@ -107,13 +107,13 @@ func TestRefusedMessageStaysFailedAfterABlock(t *testing.T) {
 	phone := laptop.linkSibling()
 	_, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountBan, Address: bob.getFirstLogin().Address.String()})
 	requireNoError(t, err)
-	laptop.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	laptop.sendDraft(types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	relays.WaitUntil("the refusal", func() bool {
 		syncInTurn(laptop)
-		return len(listEvents[chat.MessageFailed](laptop)) > 0
+		return len(listEvents[types.MessageFailed](laptop)) > 0
 	})
 	requireNoError(t, laptop.Block(bob.Fingerprint()))
 	syncInTurn(laptop, phone)
-	laptop.expectStates(chat.MessageStateFailed)
-	phone.expectStates(chat.MessageStateFailed)
+	laptop.expectStates(types.MessageStateFailed)
+	phone.expectStates(types.MessageStateFailed)
 }

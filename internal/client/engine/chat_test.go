@@ -13,11 +13,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/fetch"
-	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -34,11 +32,11 @@ type testDevice struct {
 	directory string
 
 	mutex  sync.Mutex
-	events []profile.Event
+	events []types.Event
 }
 
-func (d *testDevice) buildOptions() profile.Options {
-	return profile.Options{Network: d.relays.Network(), OnEvent: func(event profile.Event) {
+func (d *testDevice) buildOptions() types.Options {
+	return types.Options{Network: d.relays.Network(), OnEvent: func(event types.Event) {
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
 		d.events = append(d.events, event)
@@ -77,7 +75,7 @@ func (d *testDevice) importDevice(other *testDevice) {
 // startRun calls Run until the test ends, and returns once it is online.
 func (d *testDevice) startRun() {
 	d.t.Helper()
-	onlineCount := len(listEvents[profile.MailboxOnline](d))
+	onlineCount := len(listEvents[types.MailboxOnline](d))
 	done := make(chan error)
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() { done <- d.Run(ctx) }()
@@ -85,10 +83,10 @@ func (d *testDevice) startRun() {
 		cancel()
 		requireNoError(d.t, <-done)
 	})
-	d.relays.WaitUntil("Run is online", func() bool { return len(listEvents[profile.MailboxOnline](d)) > onlineCount })
+	d.relays.WaitUntil("Run is online", func() bool { return len(listEvents[types.MailboxOnline](d)) > onlineCount })
 }
 
-func (d *testDevice) sendText(to *testDevice, text string, expected chat.MessageState) {
+func (d *testDevice) sendText(to *testDevice, text string, expected types.MessageState) {
 	d.t.Helper()
 	if message, err := d.Send(d.t.Context(), to.Fingerprint(), text); err != nil || message.State != expected {
 		d.t.Fatalf("Send = %+v, %v; expected state %s", message, err, expected)
@@ -98,7 +96,7 @@ func (d *testDevice) sendText(to *testDevice, text string, expected chat.Message
 // listInbox returns the sorted texts of the incoming messages.
 func (d *testDevice) listInbox() []string {
 	d.t.Helper()
-	messages, err := d.ListMessages(chat.MessageQuery{IncomingOnly: true})
+	messages, err := d.ListMessages(types.MessageQuery{IncomingOnly: true})
 	requireNoError(d.t, err)
 	var texts []string
 	for _, message := range messages {
@@ -129,7 +127,7 @@ func (d *testDevice) getFirstLogin() api.Credentials {
 	return profile.GetCredentials(mailboxes[0])
 }
 
-func listEvents[Kind profile.Event](d *testDevice) []Kind {
+func listEvents[Kind types.Event](d *testDevice) []Kind {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	var matches []Kind
@@ -154,9 +152,9 @@ func startChat(t *testing.T, relayCount int) (relays *relaytest.Network, alice, 
 func TestChatAcrossRelays(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	const text = "Grüße\n.\n\n-- \n  trailing space \n"
-	alice.sendText(bob, text, chat.MessageStateSubmitted)
+	alice.sendText(bob, text, types.MessageStateSubmitted)
 	bob.syncAndExpectInbox(text)
-	bob.sendText(alice, "reply", chat.MessageStateSubmitted)
+	bob.sendText(alice, "reply", types.MessageStateSubmitted)
 	alice.syncAndExpectInbox("reply")
 	if mails := relays.FetchMail(bob.getFirstLogin()); len(mails) != 0 {
 		t.Errorf("the relay keeps %d acknowledged mails", len(mails))
@@ -173,18 +171,18 @@ func TestCreateAndOpenReportTheirCause(t *testing.T) {
 	if _, err := Create(t.Context(), directory, relays.Domain(0), alice.buildOptions()); err == nil {
 		t.Error("Create on a stopped relay succeeded")
 	}
-	if _, err := Open(directory, profile.Options{}); !errors.Is(err, profile.ErrNoProfile) {
+	if _, err := Open(directory, types.Options{}); !errors.Is(err, profile.ErrNoProfile) {
 		t.Errorf("Open returned %v", err)
 	}
 }
 
 func TestQueuedMessageSurvivesRelayOutage(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	relays.Restart(0)
-	alice.sendText(bob, "2", chat.MessageStateSubmitted)
+	alice.sendText(bob, "2", types.MessageStateSubmitted)
 	relays.Stop(0)
-	alice.sendText(bob, "3", chat.MessageStateQueued)
+	alice.sendText(bob, "3", types.MessageStateQueued)
 	if err := alice.Sync(t.Context()); err == nil {
 		t.Error("Sync succeeded without a relay")
 	}
@@ -200,18 +198,18 @@ func TestRunTakesUpWorkOfAnotherProcess(t *testing.T) {
 	if err := alice.openSameProfile().Run(t.Context()); !errors.Is(err, ErrAlreadyRunning) {
 		t.Errorf("second Run returned %v", err)
 	}
-	_, err := alice.openSameProfile().QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	_, err := alice.openSameProfile().QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	requireNoError(t, err)
 	bob.waitForInbox("1")
 
-	moved, err := bob.openSameProfile().Move(t.Context(), relays.Domain(2), move.Options{Now: true})
+	moved, err := bob.openSameProfile().Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true})
 	requireNoError(t, err)
 	relays.WaitUntil("alice has the new address", func() bool {
 		contact, err := alice.GetContact(bob.Fingerprint())
 		return err == nil && contact.Version == moved.Version
 	})
 	relays.Stop(1)
-	alice.sendText(bob, "2", chat.MessageStateSubmitted)
+	alice.sendText(bob, "2", types.MessageStateSubmitted)
 	bob.waitForInbox("1", "2")
 }
 
@@ -219,8 +217,8 @@ func TestRunReconnectsAndCoalescesAcknowledgements(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	bob.startRun()
 	relays.Restart(1)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
-	alice.sendText(bob, "2", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
+	alice.sendText(bob, "2", types.MessageStateSubmitted)
 	bob.waitForInbox("1", "2")
 	if mails := relays.FetchMail(bob.getFirstLogin()); len(mails) != 2 {
 		t.Errorf("the relay has %d mails before the acknowledgement interval has passed", len(mails))
@@ -264,15 +262,15 @@ func TestConcurrentProcessesSubmitAndStoreEachMessageOnce(t *testing.T) {
 
 func TestMailToDrainingAddressIsStoredOnce(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
-	alice.sendText(bob, "backlog", chat.MessageStateSubmitted)
+	alice.sendText(bob, "backlog", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
-	_, err := bob.Move(t.Context(), relays.Domain(2), move.Options{})
+	_, err := bob.Move(t.Context(), relays.Domain(2), types.MoveOptions{})
 	requireNoError(t, err)
-	alice.sendText(bob, "late", chat.MessageStateSubmitted) // The update is still held.
+	alice.sendText(bob, "late", types.MessageStateSubmitted) // The update is still held.
 	relays.Clock().Jump(13 * time.Minute)
 	relays.WaitUntilSettled()
 	bob.syncAndExpectInbox("backlog", "late")
-	if fetchedCount, storedCount := len(listEvents[profile.MessageFetched](bob)), len(listEvents[chat.MessageStored](bob)); fetchedCount < 4 || storedCount != 2 {
+	if fetchedCount, storedCount := len(listEvents[types.MessageFetched](bob)), len(listEvents[types.MessageStored](bob)); fetchedCount < 4 || storedCount != 2 {
 		t.Errorf("fetched %d mails and stored %d messages, expected both copies of each and 2", fetchedCount, storedCount)
 	}
 	relays.Stop(1)
@@ -288,7 +286,7 @@ func TestMailboxThatLostItsHistoryIsReadFromTheStart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 2)
-			alice.sendText(bob, "1", chat.MessageStateSubmitted)
+			alice.sendText(bob, "1", types.MessageStateSubmitted)
 			relays.WaitUntilSettled()
 			login := bob.getFirstLogin()
 			cursor := store.Cursor(relays.GetLastCursor(login))
@@ -303,13 +301,13 @@ func TestMailThatASiblingStillLacksIsNotFetchedAgain(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	bob.importDevice(alice)
 	alice.linkSibling()
-	bob.sendText(alice, "1", chat.MessageStateSubmitted)
+	bob.sendText(alice, "1", types.MessageStateSubmitted)
 	alice.syncAndExpectInbox("1")
 	syncDevices(alice)
 	bob.moveTo(2)
 	relays.WaitUntilSettled()
 	syncDevices(alice, alice)
-	if count := len(listEvents[profile.MessageFetched](alice)); count != 2 {
+	if count := len(listEvents[types.MessageFetched](alice)); count != 2 {
 		t.Errorf("%d mails were fetched, expected the message and the update", count)
 	}
 }
@@ -337,12 +335,12 @@ func TestNoReplayTieFutureDateGossipOrCardRegressesAList(t *testing.T) {
 		for step := range rapid.IntRange(1, 4).Draw(rt, "step_count") {
 			version := rapid.SampledFrom([]uint32{1, certtest.InitialVersion, certtest.InitialVersion + 1, math.MaxUint32}).Draw(rt, "version")
 			certificate := peer.Certify(rt, version, profile.Address(fmt.Sprintf("step%d@relay.test", step)))
-			switch rapid.SampledFrom([]contacts.CertificateSource{contacts.SourceUpdate, contacts.SourceChat, contacts.SourceGossip, contacts.SourceVCard}).Draw(rt, "source") {
-			case contacts.SourceUpdate:
+			switch rapid.SampledFrom([]types.CertificateSource{types.SourceUpdate, types.SourceChat, types.SourceGossip, types.SourceVCard}).Draw(rt, "source") {
+			case types.SourceUpdate:
 				history = append(history, builder.buildUpdate(certificate))
-			case contacts.SourceChat:
+			case types.SourceChat:
 				history = append(history, builder.buildChat(peer, certificate, pgpmime.Message{Text: "chat"}))
-			case contacts.SourceGossip:
+			case types.SourceGossip:
 				gossip := []pgpmime.Gossip{{Address: peer.Address, Certificate: certificate}}
 				history = append(history, builder.buildChat(gossiper, gossiper.Certificate, pgpmime.Message{Text: "gossip", Gossip: gossip}))
 			default:
@@ -376,7 +374,7 @@ func TestMailIsReportedBeforeItIsStored(t *testing.T) {
 	if err := bob.receiveBatch(ctx, "bob@relay.test", 1, batch); err == nil {
 		t.Fatal("receiveBatch committed with a cancelled context")
 	}
-	if events := listEvents[profile.MessageDownloaded](bob); len(events) == 0 || events[len(events)-1].UID != 1000 {
+	if events := listEvents[types.MessageDownloaded](bob); len(events) == 0 || events[len(events)-1].UID != 1000 {
 		t.Errorf("download events are %v, expected the last to have the UID 1000", events)
 	}
 }

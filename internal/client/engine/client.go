@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/vostok/internal/client/automove"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/devices"
@@ -62,11 +62,11 @@ type Client struct {
 	// clockCheckedAt is the last measurement of checkExpiryClock.
 	clockCheckedAt atomic.Pointer[clock.Mark]
 	// reportedMoves has the automatic moves that were planned at the last decision.
-	reportedMoves atomic.Pointer[[]automove.Move]
+	reportedMoves atomic.Pointer[[]types.AutoMove]
 }
 
 // newClient connects the services of a Client that has no store yet.
-func newClient(options profile.Options) *Client {
+func newClient(options types.Options) *Client {
 	c := &Client{Profile: profile.New(options)}
 	c.Records = &records.Service{Profile: c.Profile}
 	c.Contacts = &contacts.Service{Profile: c.Profile}

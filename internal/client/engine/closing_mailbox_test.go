@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/relay"
@@ -14,7 +14,7 @@ import (
 
 func TestFailuresAfterTheLoginGiveUpNoClosingMailbox(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "last", chat.MessageStateSubmitted)
+	alice.sendText(bob, "last", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	login := bob.getFirstLogin()
 	closing := store.Mailbox{Address: login.Address, Password: login.Password, Draining: true, Closing: true}
@@ -43,7 +43,7 @@ func TestAddressThatWasSuspendedFor30DaysIsFetched(t *testing.T) {
 		requireNoError(t, err)
 	}
 	applyAction(relay.AccountSuspend)
-	alice.sendText(bob, "during the suspension", chat.MessageStateSubmitted)
+	alice.sendText(bob, "during the suspension", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	bob.moveTo(2)
 	for range 8 {
@@ -56,7 +56,7 @@ func TestAddressThatWasSuspendedFor30DaysIsFetched(t *testing.T) {
 
 func TestClosingMailboxOnADeadRelayIsTriedWithBackoffUntilItReturns(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "last", chat.MessageStateSubmitted)
+	alice.sendText(bob, "last", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	relays.Stop(1)
 	login := bob.getFirstLogin()

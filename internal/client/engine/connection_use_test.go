@@ -9,9 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/network"
 )
 
@@ -27,7 +26,7 @@ func (c *imapConnections) listOpened() []net.Conn {
 	return slices.Clone(c.opened)
 }
 
-func (c *imapConnections) buildOptions(d *testDevice, relayIndex int) profile.Options {
+func (c *imapConnections) buildOptions(d *testDevice, relayIndex int) types.Options {
 	options := d.buildOptions()
 	options.Network = options.Network.WithDialer(func(ctx context.Context, protocol, hostPort string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, protocol, hostPort)
@@ -43,7 +42,7 @@ func (c *imapConnections) buildOptions(d *testDevice, relayIndex int) profile.Op
 
 func TestAcknowledgementUsesOnlyTheConnectionThatCheckedTheCursor(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	var connections imapConnections
 	options := connections.buildOptions(bob, 1)
@@ -63,7 +62,7 @@ func TestAcknowledgementUsesOnlyTheConnectionThatCheckedTheCursor(t *testing.T) 
 
 func TestRunReadsItsBacklogOnOneConnectionBeforeItSubmits(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
-	_, err := alice.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	_, err := alice.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	requireNoError(t, err)
 	var connections imapConnections
 	alice.adoptClient(Open(alice.directory, connections.buildOptions(alice, 0))).startRun()

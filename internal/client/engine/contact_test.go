@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -77,11 +78,11 @@ func TestQueueDraftRefusesInvalidInput(t *testing.T) {
 	peer := certtest.NewUser(t, "peer@relay.test")
 	d := newOfflineDevice(t, peer)
 	for expected, text := range map[string]string{"empty": " \n", "UTF-8": "\xff", "limit": strings.Repeat("x", chat.MaxTextSize+1)} {
-		if _, err := d.QueueDraft(t.Context(), chat.Draft{Contact: peer.Identity.Fingerprint(), Text: text}); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := d.QueueDraft(t.Context(), types.Draft{Contact: peer.Identity.Fingerprint(), Text: text}); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error = %v, expected %q", err, expected)
 		}
 	}
-	if _, err := d.QueueDraft(t.Context(), chat.Draft{Contact: "unknown", Text: "text"}); !errors.Is(err, contacts.ErrContactNotFound) {
+	if _, err := d.QueueDraft(t.Context(), types.Draft{Contact: "unknown", Text: "text"}); !errors.Is(err, contacts.ErrContactNotFound) {
 		t.Errorf("unknown contact: %v", err)
 	}
 }

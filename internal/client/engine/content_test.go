@@ -17,6 +17,7 @@ import (
 	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
 	"pgregory.net/rapid"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/fetch"
@@ -64,7 +65,7 @@ func signPlainMail(t *testing.T, signer *openpgp.Entity, carried *cert.Certifica
 // describeHistory lists the shown messages in the senders' order.
 func (d *offlineDevice) describeHistory() string {
 	d.t.Helper()
-	messages, err := d.ListMessages(chat.MessageQuery{SenderOrder: true})
+	messages, err := d.ListMessages(types.MessageQuery{SenderOrder: true})
 	requireNoError(d.t, err)
 	var entries []string
 	for _, message := range messages {
@@ -194,7 +195,7 @@ func TestExpiredAndDeletedTextLeavesTheProfile(t *testing.T) {
 	for _, raw := range mails {
 		d.receiveMail(raw)
 	}
-	_, err := d.QueueDraft(t.Context(), chat.Draft{Contact: bob.Identity.Fingerprint(), Text: secret})
+	_, err := d.QueueDraft(t.Context(), types.Draft{Contact: bob.Identity.Fingerprint(), Text: secret})
 	requireNoError(t, err)
 	d.expectHistory("stays " + secret + " " + secret)
 	d.Clock.Jump(time.Minute)
@@ -221,7 +222,7 @@ func TestTimerFollowsChatProgramsAndASiblingsHistory(t *testing.T) {
 	requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error { return d.Chat.InsertMessage(tx, &row, nil) }))
 	d.receiveMail(d.encryptPackets(signPlainMail(t, carol, certificate, "b")))
 	d.expectHistory("a b")
-	if timer, err := d.GetTimer(chat.Chat{Contact: row.Contact}); err != nil || timer != time.Minute {
+	if timer, err := d.GetTimer(types.Chat{Contact: row.Contact}); err != nil || timer != time.Minute {
 		t.Errorf("GetTimer = %v, %v", timer, err)
 	}
 }
@@ -231,7 +232,7 @@ func TestContactStaysEligibleUnderAWrongClockOrAnOldCard(t *testing.T) {
 	bob, carol, dave := certtest.NewUser(t, "bob@relay2.test"), certtest.NewUser(t, "carol@relay2.test"), certtest.NewUser(t, "dave@relay2.test")
 	d := newOfflineDevice(t)
 	d.importCards(vcard.Card{Certificate: carol.Certificate, Revision: time.Now().Add(-decade)})
-	_, err := d.QueueDraft(t.Context(), chat.Draft{Contact: carol.Identity.Fingerprint(), Text: "hello"})
+	_, err := d.QueueDraft(t.Context(), types.Draft{Contact: carol.Identity.Fingerprint(), Text: "hello"})
 	requireNoError(t, err)
 	d.Clock.Jump(-decade)
 	d.importCards(vcard.Card{Certificate: dave.Certificate})
@@ -262,10 +263,10 @@ func TestPagingSearchAndIdempotency(t *testing.T) {
 	bob := certtest.NewUser(t, "bob@relay2.test")
 	d := newOfflineDevice(t, bob)
 	for _, text := range []string{"Ä1", "b2", "Ä1", "ä3", "b4", "b5"} {
-		_, err := d.QueueDraft(t.Context(), chat.Draft{Contact: bob.Identity.Fingerprint(), Text: text, IdempotencyKey: text})
+		_, err := d.QueueDraft(t.Context(), types.Draft{Contact: bob.Identity.Fingerprint(), Text: text, IdempotencyKey: text})
 		requireNoError(t, err)
 	}
-	for expected, query := range map[string]chat.MessageQuery{
+	for expected, query := range map[string]types.MessageQuery{
 		"Ä1b2ä3b4b5": {}, "b4b5": {Limit: 2}, "Ä1b2": {Limit: 2, FromOldest: true}, "b2ä3": {Limit: 2, AfterID: 1},
 		"Ä1ä3": {Search: "ä"}, "b5": {Search: "B", Limit: 1, SenderOrder: true, Contact: bob.Identity.Fingerprint()},
 	} {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
@@ -20,7 +21,7 @@ import (
 )
 
 // Create is the function of package client.
-func Create(ctx context.Context, directory, relay string, options profile.Options) (*Client, error) {
+func Create(ctx context.Context, directory, relay string, options types.Options) (*Client, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil {
 		return nil, err
@@ -101,7 +102,7 @@ func (c *Client) saveFirstAddresses(tx *store.Tx, signUps []signUp, created time
 }
 
 // Open opens the profile in directory, without using the network.
-func Open(directory string, options profile.Options) (*Client, error) {
+func Open(directory string, options types.Options) (*Client, error) {
 	c := newClient(options)
 	var err error
 	if c.Store, err = store.Open(directory); err != nil {
@@ -121,7 +122,7 @@ func Open(directory string, options profile.Options) (*Client, error) {
 //
 // Each import of one file creates a device of its own, but only the first is sure
 // to get the mail that arrived between the export and the import.
-func ImportDevice(ctx context.Context, directory string, linkFile io.Reader, deviceName string, options profile.Options) (*Client, error) {
+func ImportDevice(ctx context.Context, directory string, linkFile io.Reader, deviceName string, options types.Options) (*Client, error) {
 	c := newClient(options)
 	if err := c.Devices.Import(ctx, directory, linkFile, deviceName); err != nil {
 		return nil, err

@@ -6,14 +6,14 @@ import (
 	"path/filepath"
 	"testing"
 
-	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/client/types"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestCreateDoesNotSignUpIfTheProfileCannotBeWritten(t *testing.T) {
 	relays, directory := relaytest.Start(t, 1, relaytest.Options{}), filepath.Join(t.TempDir(), "profile")
 	requireNoError(t, os.Symlink(filepath.Join(t.TempDir(), "missing", "profile"), directory))
-	options := profile.Options{Network: relays.Network(), WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
+	options := types.Options{Network: relays.Network(), WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
 		return transportFunc(func(request *http.Request) (*http.Response, error) {
 			t.Errorf("Create has sent %s %s", request.Method, request.URL.Path)
 			return next.RoundTrip(request)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/ledger"
@@ -39,7 +40,7 @@ func (c *Client) surveyDeliveries(ctx context.Context, options outgoing.QueryOpt
 }
 
 // ConfirmDeliveries is the method of package client.
-func (c *Client) ConfirmDeliveries(ctx context.Context, messages []chat.Message) ([]chat.Message, error) {
+func (c *Client) ConfirmDeliveries(ctx context.Context, messages []types.Message) ([]types.Message, error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	defer c.HTTPTransport.CloseIdleConnections()
@@ -48,7 +49,7 @@ func (c *Client) ConfirmDeliveries(ctx context.Context, messages []chat.Message)
 		var unconfirmed []int64
 		for index, previous := range messages {
 			if current, err := c.GetMessage(previous.ID); err == nil {
-				if messages[index] = current; current.Delivery == chat.DeliveryUnconfirmed {
+				if messages[index] = current; current.Delivery == types.DeliveryUnconfirmed {
 					unconfirmed = append(unconfirmed, current.ID)
 				}
 			} else if !errors.Is(err, chat.ErrMessageNotFound) {

@@ -12,9 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/dsn"
@@ -74,15 +73,15 @@ func (d *testDevice) openWithQueryRecorder() (*testDevice, *queryRecorder) {
 }
 
 // syncUntilDelivery syncs until every outgoing message is in the state expected, and returns the last.
-func (d *testDevice) syncUntilDelivery(expected chat.DeliveryState) (last chat.Message) {
+func (d *testDevice) syncUntilDelivery(expected types.DeliveryState) (last types.Message) {
 	d.t.Helper()
 	d.relays.WaitUntil("the messages are "+string(expected), func() bool {
 		d.relays.Clock().Jump(10 * time.Second) // It ends the delay that a relay has asked for.
 		syncDevices(d)
-		messages, err := d.ListMessages(chat.MessageQuery{})
+		messages, err := d.ListMessages(types.MessageQuery{})
 		requireNoError(d.t, err)
 		last = messages[len(messages)-1]
-		return !slices.ContainsFunc(messages, func(message chat.Message) bool { return message.Outgoing && message.Delivery != expected })
+		return !slices.ContainsFunc(messages, func(message types.Message) bool { return message.Outgoing && message.Delivery != expected })
 	})
 	return last
 }
@@ -91,25 +90,25 @@ func TestValidReceiptsCauseNoQueryUntilTheRecheckClosesThem(t *testing.T) {
 	const messageCount = 40
 	relays, alice, bob := startChat(t, 2)
 	alice, recorder := alice.openWithQueryRecorder()
-	_, err := alice.SendDrafts(t.Context(), slices.Repeat([]chat.Draft{{Contact: bob.Fingerprint(), Text: "1"}}, messageCount))
+	_, err := alice.SendDrafts(t.Context(), slices.Repeat([]types.Draft{{Contact: bob.Fingerprint(), Text: "1"}}, messageCount))
 	requireNoError(t, err)
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
 	syncInTurn(bob)
 	recorder.takeIDs()
 
 	relays.Restart(1)
 	relays.Clock().Jump(13 * 24 * time.Hour)
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
 	if ids := recorder.takeIDs(); len(ids) > 0 {
 		t.Errorf("the device has asked about %d IDs before the recheck, expected none", len(ids))
 	}
 	relays.Clock().Jump(3 * 24 * time.Hour)
 	relays.WaitUntil("the deliveries have closed", func() bool {
-		alice.syncUntilDelivery(chat.DeliveryDelivered)
+		alice.syncUntilDelivery(types.DeliveryDelivered)
 		domains, err := profile.Read(alice.Profile, (*store.Tx).ListWatchedDomains)
 		return err == nil && len(domains) == 0
 	})
-	if count := len(listEvents[chat.MessageSubmitted](alice)); count != messageCount {
+	if count := len(listEvents[types.MessageSubmitted](alice)); count != messageCount {
 		t.Errorf("the device has made %d submissions, expected %d", count, messageCount)
 	}
 }
@@ -117,23 +116,23 @@ func TestValidReceiptsCauseNoQueryUntilTheRecheckClosesThem(t *testing.T) {
 func TestMessageToADeadRelayWaitsWithItsReason(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	relays.Stop(1)
-	if sent := alice.sendAndGetMessage(chat.Draft{Contact: bob.Fingerprint(), Text: "1"}); sent.Delivery != chat.DeliveryUnconfirmed {
-		t.Errorf("Delivery is %q before any query, expected %q", sent.Delivery, chat.DeliveryUnconfirmed)
+	if sent := alice.sendAndGetMessage(types.Draft{Contact: bob.Fingerprint(), Text: "1"}); sent.Delivery != types.DeliveryUnconfirmed {
+		t.Errorf("Delivery is %q before any query, expected %q", sent.Delivery, types.DeliveryUnconfirmed)
 	}
-	if reason := alice.syncUntilDelivery(chat.DeliveryWaiting).DeliveryReason; !strings.Contains(reason, "unreachable") {
+	if reason := alice.syncUntilDelivery(types.DeliveryWaiting).DeliveryReason; !strings.Contains(reason, "unreachable") {
 		t.Errorf("DeliveryReason is %q, expected it to name the unreachable relay", reason)
 	}
 	relays.Restart(1)
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
 }
 
 func TestMessageInTheQueueStaysUnconfirmedAfterABlock(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	relays.Stop(1)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
-	alice.syncUntilDelivery(chat.DeliveryWaiting)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
+	alice.syncUntilDelivery(types.DeliveryWaiting)
 	requireNoError(t, alice.Block(bob.Fingerprint()))
-	alice.syncUntilDelivery(chat.DeliveryUnconfirmed)
+	alice.syncUntilDelivery(types.DeliveryUnconfirmed)
 }
 
 func TestMessageThatIsTooLargeForOneRelayGoesThroughTheOther(t *testing.T) {
@@ -142,40 +141,40 @@ func TestMessageThatIsTooLargeForOneRelayGoesThroughTheOther(t *testing.T) {
 	relays.Reconfigure(2, func(config *relay.Config) { config.Limits.MessageBytes = 1 << 20 })
 	_, err := alice.AddAddress(t.Context(), relays.Domain(2))
 	requireNoError(t, err)
-	file := &chat.File{Name: "file", Data: make([]byte, 2<<20)}
+	file := &types.File{Name: "file", Data: make([]byte, 2<<20)}
 	_, _ = rand.Read(file.Data)
-	if sent := alice.sendAndGetMessage(chat.Draft{Contact: bob.Fingerprint(), Text: "1", File: file}); sent.State != chat.MessageStateSubmitted || sent.From.Domain() != relays.Domain(0) {
+	if sent := alice.sendAndGetMessage(types.Draft{Contact: bob.Fingerprint(), Text: "1", File: file}); sent.State != types.MessageStateSubmitted || sent.From.Domain() != relays.Domain(0) {
 		t.Errorf("the message is %s from %s (%s), expected a submission through %s", sent.State, sent.From, sent.Failure, relays.Domain(0))
 	}
 	relays.WaitUntil("the recipient and the sibling have the message", func() bool {
 		syncDevices(bob, phone)
-		return len(bob.listInbox()) == 1 && len(listEvents[chat.MessageSynced](phone)) == 1
+		return len(bob.listInbox()) == 1 && len(listEvents[types.MessageSynced](phone)) == 1
 	})
 }
 
 func TestMessageThatIsTooLargeForAllRelaysGoesThroughALaterOne(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	relays.Reconfigure(0, func(config *relay.Config) { config.Limits.MessageBytes = 1 << 20 })
-	file := &chat.File{Name: "file", Data: make([]byte, 2<<20)}
+	file := &types.File{Name: "file", Data: make([]byte, 2<<20)}
 	_, _ = rand.Read(file.Data)
-	if sent := alice.sendAndGetMessage(chat.Draft{Contact: bob.Fingerprint(), Text: "1", File: file}); sent.State != chat.MessageStateFailed || !strings.Contains(sent.Failure, "5.3.4") {
+	if sent := alice.sendAndGetMessage(types.Draft{Contact: bob.Fingerprint(), Text: "1", File: file}); sent.State != types.MessageStateFailed || !strings.Contains(sent.Failure, "5.3.4") {
 		t.Errorf("the message is %s (%s), expected a refusal for its size", sent.State, sent.Failure)
 	}
 	alice.moveTo(2)
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
 	bob.syncAndExpectInbox("1")
 }
 
 func TestNotificationFailsNoMessageThatIsStored(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	sent := alice.sendAndGetMessage(chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	sent := alice.sendAndGetMessage(types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	relays.WaitUntilSettled()
 	report := dsn.Report{MessageID: sent.MessageID, Recipients: []dsn.Recipient{{Address: bob.getFirstLogin().Address, Action: dsn.Failed, Status: "5.0.0"}}}
 	for range 2 { // The first precedes the receipt.
 		requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error { return alice.Outgoing.ApplyReport(tx, report) }))
-		alice.syncUntilDelivery(chat.DeliveryDelivered)
+		alice.syncUntilDelivery(types.DeliveryDelivered)
 	}
-	if count := len(listEvents[chat.MessageSubmitted](alice)); count != 1 {
+	if count := len(listEvents[types.MessageSubmitted](alice)); count != 1 {
 		t.Errorf("the device has made %d submissions, expected 1", count)
 	}
 }
@@ -183,20 +182,20 @@ func TestNotificationFailsNoMessageThatIsStored(t *testing.T) {
 func TestResendToAHiddenAddressSharesNoIdentifierWithTheOriginal(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	alice, recorder := alice.openWithQueryRecorder()
-	sent := alice.sendAndGetMessage(chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	sent := alice.sendAndGetMessage(types.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	alice.syncUntilDelivery(types.DeliveryDelivered)
 	earlierIDs := recorder.takeIDs()
 	relays.Stop(1)
-	_, err := bob.Move(t.Context(), relays.Domain(2), move.Options{Now: true, NoForward: true})
+	_, err := bob.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, NoForward: true})
 	requireNoError(t, err)
 	alice.importDevice(bob)
 	relays.Clock().Jump(time.Hour)
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
 	if slices.ContainsFunc(recorder.takeIDs(), func(id api.DeliveryID) bool { return slices.Contains(earlierIDs, id) }) {
 		t.Error("the device has asked the new relay for the earlier ID")
 	}
 	bob.syncAndExpectInbox("1")
-	downloads := listEvents[profile.MessageDownloaded](bob)
+	downloads := listEvents[types.MessageDownloaded](bob)
 	resent, err := mail.ReadMessage(bytes.NewReader(downloads[len(downloads)-1].Raw))
 	requireNoError(t, err)
 	alias := strings.Trim(resent.Header.Get("Message-ID"), "<>")
@@ -221,17 +220,17 @@ func TestNewAddressIsNotUsedToAskAboutEarlierDeliveries(t *testing.T) {
 	carol := createTestDevice(t, relays, 0)
 	alice.importDevice(carol)
 	alice, recorder := alice.openWithQueryRecorder()
-	alice.sendDraft(chat.Draft{Contact: carol.Fingerprint(), Text: "1"})
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	alice.sendDraft(types.Draft{Contact: carol.Fingerprint(), Text: "1"})
+	alice.syncUntilDelivery(types.DeliveryDelivered)
 	earlierIDs := recorder.takeIDs()
 	recorder.formerLogin = alice.getFirstLogin().Address.String()
-	_, err := alice.Move(t.Context(), relays.Domain(2), move.Options{Now: true, NoForward: true})
+	_, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, NoForward: true})
 	requireNoError(t, err)
 	relays.WaitUntilSettled()
 	// The first recheck is during the drain, and the second after it.
 	for range 3 {
 		relays.Clock().Jump(16 * 24 * time.Hour)
-		alice.syncUntilDelivery(chat.DeliveryDelivered)
+		alice.syncUntilDelivery(types.DeliveryDelivered)
 	}
 	if ids := recorder.takeIDs(); len(ids) == 0 || slices.ContainsFunc(ids, func(id api.DeliveryID) bool { return slices.Contains(earlierIDs, id) }) {
 		t.Errorf("the recheck has asked for %v, expected other IDs than %v", ids, earlierIDs)
@@ -243,7 +242,7 @@ func TestNewAddressIsNotUsedToAskAboutEarlierDeliveries(t *testing.T) {
 	carol.waitForInbox("1")
 }
 
-func (d *testDevice) sendAndGetMessage(draft chat.Draft) chat.Message {
+func (d *testDevice) sendAndGetMessage(draft types.Draft) types.Message {
 	d.t.Helper()
 	message, err := d.SendDraft(d.t.Context(), draft)
 	requireNoError(d.t, err)

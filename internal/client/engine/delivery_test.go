@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
@@ -34,10 +34,10 @@ func TestUndeliveredMessageFollowsTheNewerList(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	bob.importDevice(alice)
 	relays.Stop(1)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	bob.moveTo(2)
 	bob.syncUntilInbox([]*testDevice{alice}, "1")
-	submissions := listEvents[chat.MessageSubmitted](alice)
+	submissions := listEvents[types.MessageSubmitted](alice)
 	if len(submissions) != 2 || submissions[0].Message.MessageID != submissions[1].Message.MessageID {
 		t.Errorf("submissions = %+v, expected two under one Message-ID", submissions)
 	}
@@ -53,7 +53,7 @@ func TestFailingDeliveryLeadsToLookup(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	relays.Stop(1)
 	bob.moveTo(2)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	bob.syncUntilInbox([]*testDevice{alice}, "1")
 }
 
@@ -68,7 +68,7 @@ func TestContactWhoReturnsAfterTwoYearsIsReached(t *testing.T) {
 		_, err := relays.API().GetDrain(t.Context(), oldLogin)
 		return api.HasCode(err, api.CodeRetired)
 	})
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	bob.syncUntilInbox([]*testDevice{alice}, "1")
 }
 
@@ -78,9 +78,9 @@ func TestRefusedMessageIsReportedAsFailed(t *testing.T) {
 	requireNoError(t, err)
 	_, err = alice.ImportContacts(bytes.NewReader(vcard.Format(vcard.Card{Certificate: unknown})))
 	requireNoError(t, err)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	alice.syncAndExpectInbox()
-	failures := listEvents[chat.MessageFailed](alice)
+	failures := listEvents[types.MessageFailed](alice)
 	if len(failures) != 1 || !strings.Contains(failures[0].Message.Failure, "unknown@") {
 		t.Errorf("failures = %+v", failures)
 	}
@@ -89,13 +89,13 @@ func TestRefusedMessageIsReportedAsFailed(t *testing.T) {
 func TestMessageInTheQueueOfALostRelayIsSentAgain(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	relays.Stop(1)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	relays.Stop(0)
 	relays.Restart(1)
 	alice.moveTo(2)
 	bob.syncUntilInbox([]*testDevice{alice}, "1")
 	syncDevices(alice)
-	if count := len(listEvents[chat.MessageSubmitted](alice)); count != 2 {
+	if count := len(listEvents[types.MessageSubmitted](alice)); count != 2 {
 		t.Errorf("%d submissions, expected 2", count)
 	}
 }
@@ -119,7 +119,7 @@ func TestMailFromRelayThatDoesNotForwardIsCopiedForSiblings(t *testing.T) {
 	}
 	bob.adoptClient(Open(bob.directory, options))
 	bob.moveTo(2)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	bob.syncAndExpectInbox("1")
 	relays.Stop(1)
 	phone.syncAndExpectInbox("1")
@@ -128,9 +128,9 @@ func TestMailFromRelayThatDoesNotForwardIsCopiedForSiblings(t *testing.T) {
 func TestClockThatIsAheadForgetsNoUndeliveredMessage(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	relays.Stop(1)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	ahead := &testDevice{t: t, relays: relays}
-	ahead.adoptClient(Open(alice.directory, profile.Options{Network: relays.Network(), Clock: clock.New(clock.Settings{Offset: 365 * 24 * time.Hour})}))
+	ahead.adoptClient(Open(alice.directory, types.Options{Network: relays.Network(), Clock: clock.New(clock.Settings{Offset: 365 * 24 * time.Hour})}))
 	syncDevices(ahead)
 	bob.moveTo(2)
 	bob.syncUntilInbox([]*testDevice{alice}, "1")

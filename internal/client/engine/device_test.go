@@ -11,10 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/devices"
-	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
@@ -48,7 +46,7 @@ func (d *testDevice) linkSibling() *testDevice {
 
 func (d *testDevice) moveTo(relayIndex int) {
 	d.t.Helper()
-	_, err := d.Move(d.t.Context(), d.relays.Domain(relayIndex), move.Options{Now: true})
+	_, err := d.Move(d.t.Context(), d.relays.Domain(relayIndex), types.MoveOptions{Now: true})
 	requireNoError(d.t, err)
 }
 
@@ -61,15 +59,15 @@ func syncDevices(devices ...*testDevice) {
 
 func TestLinkedDeviceGetsHistoryAndLaterMail(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	bob.syncAndExpectInbox("1")
 	linkFile := bob.exportLinkFile()
-	alice.sendText(bob, "2", chat.MessageStateSubmitted)
+	alice.sendText(bob, "2", types.MessageStateSubmitted)
 	bob.syncAndExpectInbox("1", "2")
 
 	// Two imports of one file must not share a cursor on the relay.
 	phone, tablet := bob.importLinkFile(linkFile, "phone"), bob.importLinkFile(linkFile, "tablet")
-	alice.sendText(bob, "3", chat.MessageStateSubmitted)
+	alice.sendText(bob, "3", types.MessageStateSubmitted)
 	for _, d := range []*testDevice{bob, phone, tablet} {
 		d.syncAndExpectInbox("1", "2", "3")
 	}
@@ -77,7 +75,7 @@ func TestLinkedDeviceGetsHistoryAndLaterMail(t *testing.T) {
 		t.Errorf("the relay keeps %d mails that every device has", len(mails))
 	}
 	listed, err := bob.ListDevices()
-	if err != nil || len(listed) != 3 || !listed[0].Current || slices.ContainsFunc(listed, func(device devices.Device) bool { return device.Reserved }) {
+	if err != nil || len(listed) != 3 || !listed[0].Current || slices.ContainsFunc(listed, func(device types.Device) bool { return device.Reserved }) {
 		t.Errorf("ListDevices = %+v, %v", listed, err)
 	}
 }
@@ -109,19 +107,19 @@ func TestContactsBlocksAndSentMessagesSync(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	phone, carol := alice.linkSibling(), createTestDevice(t, relays, 1)
 	phone.importDevice(carol)
-	phone.sendText(carol, "from the phone", chat.MessageStateSubmitted)
+	phone.sendText(carol, "from the phone", types.MessageStateSubmitted)
 	requireNoError(t, errors.Join(alice.Block(bob.Fingerprint()), phone.RenameContact(bob.Fingerprint(), "Robert")))
 	syncDevices(alice, phone, alice)
 
 	listed, err := alice.ListContacts()
 	phoneContacts, phoneErr := phone.ListContacts()
 	requireNoError(t, errors.Join(err, phoneErr))
-	isEdited := func(contact contacts.Contact) bool { return contact.Name == "Robert" && contact.Blocked }
+	isEdited := func(contact types.Contact) bool { return contact.Name == "Robert" && contact.Blocked }
 	if !reflect.DeepEqual(listed, phoneContacts) || len(listed) != 2 || !slices.ContainsFunc(listed, isEdited) {
 		t.Errorf("contacts = %+v and %+v", listed, phoneContacts)
 	}
 	for _, d := range []*testDevice{alice, phone} {
-		messages, err := d.ListMessages(chat.MessageQuery{Contact: carol.Fingerprint()})
+		messages, err := d.ListMessages(types.MessageQuery{Contact: carol.Fingerprint()})
 		if err != nil || len(messages) != 1 || !messages[0].Outgoing || messages[0].Text != "from the phone" {
 			t.Errorf("messages = %+v, %v", messages, err)
 		}
@@ -130,7 +128,7 @@ func TestContactsBlocksAndSentMessagesSync(t *testing.T) {
 
 	// The unblock follows the block, though its device's clock is behind.
 	behind := &testDevice{t: t, relays: relays, directory: phone.directory}
-	behind.adoptClient(Open(phone.directory, profile.Options{Network: relays.Network(), Clock: clock.New(clock.Settings{Offset: -time.Hour})}))
+	behind.adoptClient(Open(phone.directory, types.Options{Network: relays.Network(), Clock: clock.New(clock.Settings{Offset: -time.Hour})}))
 	requireNoError(t, behind.Unblock(bob.Fingerprint()))
 	syncDevices(phone, alice)
 	if contact, err := alice.GetContact(bob.Fingerprint()); err != nil || contact.Blocked {
@@ -158,7 +156,7 @@ func TestSiblingGetsMailAfterTheRelayForgetsItsLink(t *testing.T) {
 	phone := bob.linkSibling()
 	syncDevices(phone, bob)
 	rollBackRelay()
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	bob.syncAndExpectInbox("1")
 	phone.syncAndExpectInbox("1")
 }
@@ -177,7 +175,7 @@ func TestRemovedDeviceStopsAndHoldsNoMail(t *testing.T) {
 	if err := phone.Run(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
 		t.Errorf("Run returned %v", err)
 	}
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	bob.syncAndExpectInbox("1")
 	if mails := relays.FetchMail(bob.getFirstLogin()); len(mails) != 0 {
 		t.Errorf("the relay keeps %d mails", len(mails))
@@ -191,7 +189,7 @@ func TestDeviceThatSleepsPastTheDrainGetsAllMail(t *testing.T) {
 			relays, alice, bob := startChat(t, 4)
 			phone := bob.linkSibling()
 			bob.moveTo(2)
-			alice.sendText(bob, "to the old address", chat.MessageStateSubmitted)
+			alice.sendText(bob, "to the old address", types.MessageStateSubmitted)
 			bob.syncAndExpectInbox("to the old address")
 			if isSecondRelayLost {
 				relays.Stop(2)
@@ -211,7 +209,7 @@ func TestDeviceThatSleepsPastTheDrainGetsAllMail(t *testing.T) {
 
 func TestMailboxIsFetchedOnceMoreAfterItsDrain(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
-	alice.sendText(bob, "last", chat.MessageStateSubmitted)
+	alice.sendText(bob, "last", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	replacement := relays.CreateAccount(2)
 	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error {

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/sim/machine"
@@ -32,7 +32,7 @@ func TestMailIsNotAcknowledgedWhileSyncsFail(t *testing.T) {
 	bob.importDevice(alice)
 	syncInTurn(alice)
 	afterReboot := alice.reopenAfterKill(func(machine.SQLiteOperation) bool { return false })
-	bob.sendText(alice, "in the page cache", chat.MessageStateSubmitted)
+	bob.sendText(alice, "in the page cache", types.MessageStateSubmitted)
 	// A refresh stores mail, and acknowledges none.
 	alice.relays.WaitUntil("Alice has stored the message", func() bool {
 		_, err := alice.refresh(t.Context(), changeRefreshTimeout)
@@ -80,12 +80,12 @@ func TestMailThatDoesNotFitIsReportedAndNotDownloadedAgain(t *testing.T) {
 	alice = alice.reopenAfterKill(func(operation machine.SQLiteOperation) bool {
 		return operation == machine.SQLiteWrite && failureCount.Add(-1) >= 0
 	})
-	bob.sendDraft(chat.Draft{Contact: alice.Fingerprint(), Text: "video", File: &chat.File{Name: "video", Data: generateIncompressibleData(1 << 20)}})
+	bob.sendDraft(types.Draft{Contact: alice.Fingerprint(), Text: "video", File: &types.File{Name: "video", Data: generateIncompressibleData(1 << 20)}})
 	mailboxes, err := profile.Read(alice.Profile, (*store.Tx).ListMailboxes)
 	requireNoError(t, err)
 	relays.WaitUntil("the disk has refused the message", func() bool {
 		failureCount.Store(1)
-		return alice.syncMailbox(t.Context(), mailboxes[0], alice.openMailbox) != nil && len(listEvents[profile.MessageDownloaded](alice)) > 0
+		return alice.syncMailbox(t.Context(), mailboxes[0], alice.openMailbox) != nil && len(listEvents[types.MessageDownloaded](alice)) > 0
 	})
 	status, err := alice.openSameProfile().GetStatus(t.Context())
 	if err != nil || !strings.Contains(status.Problem, "until this device can store 2") || status.Relays[0].Problem != "" {
@@ -93,8 +93,8 @@ func TestMailThatDoesNotFitIsReportedAndNotDownloadedAgain(t *testing.T) {
 	}
 	// No disk has this much space.
 	size, _ := alice.unstoredSizes.Swap(mailboxes[0].Address, int64(1<<62))
-	if err := alice.Sync(t.Context()); !errors.Is(err, store.ErrDatabase) || len(listEvents[profile.MessageDownloaded](alice)) != 1 {
-		t.Errorf("Sync = %v after %d downloads, expected ErrDatabase after 1", err, len(listEvents[profile.MessageDownloaded](alice)))
+	if err := alice.Sync(t.Context()); !errors.Is(err, store.ErrDatabase) || len(listEvents[types.MessageDownloaded](alice)) != 1 {
+		t.Errorf("Sync = %v after %d downloads, expected ErrDatabase after 1", err, len(listEvents[types.MessageDownloaded](alice)))
 	}
 	alice.unstoredSizes.Store(mailboxes[0].Address, size)
 	alice.syncAndExpectInbox("video")

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 )
 
 func TestSendAppliesNoBlockToUnreadMail(t *testing.T) {
@@ -14,10 +14,10 @@ func TestSendAppliesNoBlockToUnreadMail(t *testing.T) {
 	phone := laptop.linkSibling()
 	laptop.moveTo(2)
 	bob.importDevice(laptop)
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	laptop.syncAndExpectInbox("1")
 	requireNoError(t, errors.Join(laptop.Block(bob.Fingerprint()), laptop.PublishContactChanges(t.Context())))
 	syncInTurn(laptop)
-	phone.sendText(carol, "2", chat.MessageStateSubmitted)
+	phone.sendText(carol, "2", types.MessageStateSubmitted)
 	phone.syncAndExpectInbox("1")
 }

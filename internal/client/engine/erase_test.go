@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
@@ -36,7 +36,7 @@ func TestTextThatAnotherProcessDeletesLeavesEveryFile(t *testing.T) {
 		t.Fatalf("Export has the temporary files %v, expected one with the text; error %v", temporaryPaths, err)
 	}
 	requireNoError(t, os.WriteFile(temporaryPaths[0], snapshot, 0o600))
-	other, err := Open(directory, profile.Options{})
+	other, err := Open(directory, types.Options{})
 	requireNoError(t, err)
 	_, err = other.DeleteMessage(t.Context(), 1)
 	requireNoError(t, errors.Join(err, other.Close(), d.syncChat(t.Context())))
@@ -54,7 +54,7 @@ func TestExpiredHistoryCausesNoEvent(t *testing.T) {
 	document := fmt.Sprintf(`{"messages":[{"contact":%q,"message_id":"a","text":"expired","expires_at":"2020-01-01T00:00:00Z"}]}`, bob.Identity.Fingerprint())
 	d.receiveDated(d.user, time.Now(), pgpmime.Message{Headers: map[string]string{chat.HeaderContactSync: "history-1"}, Attachments: []pgpmime.Attachment{{FileName: "sync.json", Data: []byte(document)}}})
 	for _, event := range d.events {
-		if stored, isStored := event.(chat.MessageStored); isStored {
+		if stored, isStored := event.(types.MessageStored); isStored {
 			t.Errorf("event has the text %q", stored.Message.Text)
 		}
 	}

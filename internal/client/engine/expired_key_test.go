@@ -7,8 +7,8 @@ import (
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/vcard"
 )
@@ -32,7 +32,7 @@ func countMailAfterKeyRenewal(t *testing.T, isRenewedOnSibling bool) int {
 	alice.importEntity(entity, member.Address)
 	group, err := alice.CreateGroup("Hiking", bob.Fingerprint(), certificate.Fingerprint())
 	requireNoError(t, err)
-	_, err = alice.SendDraft(t.Context(), chat.Draft{Group: group.ID, Text: "1"})
+	_, err = alice.SendDraft(t.Context(), types.Draft{Group: group.ID, Text: "1"})
 	requireNoError(t, err)
 	bob.syncAndExpectInbox("1")
 	syncInTurn(phone)

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/sim/machine"
@@ -18,7 +18,7 @@ func TestMessageThatIsSentDuringAnExportReachesTheNewDevice(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "link")
 	var sendErr error
 	sendOnce := sync.OnceFunc(func() {
-		_, sendErr = alice.Chat.SendDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "during the export"})
+		_, sendErr = alice.Chat.SendDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "during the export"})
 	})
 	// SQLite first opens the link file after the snapshot, and before the reservation.
 	requireNoError(t, machine.InjectSQLiteFaults(filepath.Dir(path), func(machine.SQLiteOperation) bool {

@@ -6,8 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/records"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 )
 
@@ -21,8 +20,8 @@ func TestMoveThatOnlyTheRelaysHaveSavedSucceeds(t *testing.T) {
 	_, err = database.ExecContext(t.Context(),
 		"CREATE TRIGGER refuse_change BEFORE INSERT ON state WHEN instr(CAST(NEW.value AS TEXT), '@relay2.test') BEGIN SELECT RAISE(ABORT, 'refused'); END")
 	requireNoError(t, err)
-	result, err := alice.Move(t.Context(), relays.Domain(1), move.Options{})
-	if err != nil || result.State != records.ChangeStateSaved || !strings.Contains(result.Problem, "could not store it") {
+	result, err := alice.Move(t.Context(), relays.Domain(1), types.MoveOptions{})
+	if err != nil || result.State != types.ChangeStateSaved || !strings.Contains(result.Problem, "could not store it") {
 		t.Fatalf("Move = %+v, %v; expected the state saved and the failure of the profile", result, err)
 	}
 	_, err = database.ExecContext(t.Context(), "DROP TRIGGER refuse_change")

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/move"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -125,7 +125,7 @@ func TestRunUploadsTheIndexAfterAnotherProcessHasMoved(t *testing.T) {
 
 func TestNoEarlierIDFollowsAChangeThatHidesTheList(t *testing.T) {
 	t.Parallel()
-	for name, options := range map[string]move.Options{"no forward": {NoForward: true}, "retired locator": {RetireLocator: true}} {
+	for name, options := range map[string]types.MoveOptions{"no forward": {NoForward: true}, "retired locator": {RetireLocator: true}} {
 		t.Run(name, func(t *testing.T) {
 			relays, _, bob := startChat(t, 4)
 			earlier := bob.acknowledgeID(1)

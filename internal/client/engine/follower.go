@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -282,6 +283,6 @@ func (f *follower) goOnline(ctx context.Context) error {
 	f.firstFetch.Swap(newFetchRound()).setResult(nil)
 	f.drainRepeater.Wake()
 	f.acknowledger.Wake()
-	c.Emit(profile.MailboxOnline{Mailbox: f.mailbox.Address})
+	c.Emit(types.MailboxOnline{Mailbox: f.mailbox.Address})
 	return c.requestSurvey(ctx)
 }

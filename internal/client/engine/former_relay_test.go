@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/knownissue"
@@ -43,7 +43,7 @@ func TestDeviceRetiresItsFormerAddressAgainAfterARestore(t *testing.T) {
 			requireNoError(t, err)
 			relays.Restart(1)
 			// Alice has not read the update.
-			alice.sendText(bob, "after the restore", chat.MessageStateSubmitted)
+			alice.sendText(bob, "after the restore", types.MessageStateSubmitted)
 			relays.WaitUntilSettled()
 			getState := func() relay.AccountInfo {
 				info, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: relay.AccountShow})
@@ -199,7 +199,7 @@ func TestFirstSyncAfterTheWholeDrainStartsItOnARelayThatHasReturned(t *testing.T
 		return relays.GetStatus(2).QueuedDeliveries == 0
 	})
 	relays.Restart(1)
-	alice.sendText(bob, "to the former address", chat.MessageStateSubmitted)
+	alice.sendText(bob, "to the former address", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	bob.syncAndExpectInbox("to the former address")
 	if drainCount := relays.GetStatus(1).Drains; drainCount != 1 {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -22,7 +23,7 @@ func (d *testDevice) openOfflineChat() *chat.Service {
 	return service
 }
 
-func (d *testDevice) requireGroup(group chat.Group, err error) chat.Group {
+func (d *testDevice) requireGroup(group types.Group, err error) types.Group {
 	d.t.Helper()
 	requireNoError(d.t, err)
 	return group
@@ -41,7 +42,7 @@ func TestSiblingAdoptsOnlyTheRecipientsAtWriting(t *testing.T) {
 	laptop.importDevice(dave)
 	phone := laptop.linkSibling()
 	requireNoError(t, laptop.Block(carol.Fingerprint()))
-	message, err := laptop.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: "2"})
+	message, err := laptop.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "2"})
 	requireNoError(t, err)
 	requireNoError(t, laptop.Unblock(carol.Fingerprint()))
 	laptop.requireGroup(laptop.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
@@ -72,7 +73,7 @@ func TestRemovalNoticeShowsNoLaterState(t *testing.T) {
 
 func TestQueuedRemovalDoesNotExpire(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
-	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Minute))
+	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Minute))
 	alice.requireGroup(alice.openOfflineChat().RemoveGroupMember(t.Context(), group.ID, bob.Fingerprint()))
 	alice.relays.Clock().Jump(2 * time.Minute)
 	syncInTurn(alice, carol)
@@ -125,7 +126,7 @@ func TestRemovalThatReferencesTheAdditionWinsWithAnEarlierDate(t *testing.T) {
 	d.Clock.Jump(time.Hour)
 	group, err := d.CreateGroup("Hiking", bob.Identity.Fingerprint(), removed)
 	requireNoError(t, err)
-	first, err := d.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: "1"})
+	first, err := d.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "1"})
 	requireNoError(t, err)
 	d.receiveMail(d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: "removed", Previous: first.MessageID, Headers: map[string]string{
 		"chat-group-id": group.ID, "chat-group-member-removed-fpr": removed.String(),

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/fetch"
-	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
 )
@@ -19,7 +19,7 @@ func TestGroupMessageFromHistoryMakesItsRecipientsSeen(t *testing.T) {
 	laptop := bob.linkSibling()
 	syncInTurn(laptop, bob)
 	backup := bob.writeBackup()
-	bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	bob.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	syncInTurn(laptop, bob, laptop, bob)
 	phone := bob.restoreFrom(backup, false)
 	for range 4 {
@@ -35,7 +35,7 @@ func TestGroupMessageRenewsTheSightingOfItsRecipients(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)
 	alice = alice.openWithClockOffset(540 * 24 * time.Hour)
 	writtenAfter := alice.Clock.Now().Add(-time.Second)
-	alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	if contact, err := alice.GetContact(bob.Fingerprint()); err != nil || contact.LastSeen.Before(writtenAfter) {
 		t.Errorf("the recipient has LastSeen %v, error %v; expected at least %v", contact.LastSeen, err, writtenAfter)
 	}
@@ -48,14 +48,14 @@ func TestHistoryCarriesTheMembersOfAGroupOnce(t *testing.T) {
 	requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
 		for index := range 2 { // Each message takes one mail.
 			now := alice.Clock.Now()
-			row := store.Message{Group: group.ID, Outgoing: true, From: from, MessageID: fmt.Sprint(index), State: store.MessageSubmitted, SentAt: now, StoredAt: now}
+			row := store.Message{Group: group.ID, Outgoing: true, From: from, MessageID: fmt.Sprint(index), State: types.MessageStateSubmitted, SentAt: now, StoredAt: now}
 			requireNoError(t, alice.Chat.InsertMessage(tx, &row, []pgpmime.Attachment{{FileName: "photo", Data: make([]byte, 2200<<10)}}))
 		}
 		return alice.Siblings.RequestComparison(tx)
 	}))
 	syncInTurn(alice, phone, alice, phone)
 	var contactCounts []int
-	for _, event := range listEvents[profile.MessageDownloaded](phone) {
+	for _, event := range listEvents[types.MessageDownloaded](phone) {
 		requireNoError(t, phone.Chat.DecodeBatch([]fetch.Message{{Raw: event.Raw}}, func(mails []chat.IncomingMail) error {
 			received := mails[0].Received
 			if received == nil || received.Headers[chat.HeaderContactSync] != "history-1" || len(received.Attachments) < 2 {

@@ -11,27 +11,28 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
 )
 
-func (d *testDevice) sendDraft(draft chat.Draft) {
+func (d *testDevice) sendDraft(draft types.Draft) {
 	d.t.Helper()
-	if message, err := d.SendDraft(d.t.Context(), draft); err != nil || message.State != chat.MessageStateSubmitted {
+	if message, err := d.SendDraft(d.t.Context(), draft); err != nil || message.State != types.MessageStateSubmitted {
 		d.t.Fatalf("SendDraft = %+v, %v", message, err)
 	}
 }
 
 // startGroup returns a group that Alice has created and written to. Bob and Carol
 // know each other only from it.
-func startGroup(t *testing.T) (group chat.Group, alice, bob, carol *testDevice) {
+func startGroup(t *testing.T) (group types.Group, alice, bob, carol *testDevice) {
 	t.Helper()
 	relays, alice, bob := startChat(t, 4)
 	carol = createTestDevice(t, relays, 2)
 	alice.importDevice(carol)
 	group, err := alice.CreateGroup("Hiking", bob.Fingerprint(), carol.Fingerprint())
 	requireNoError(t, err)
-	alice.sendDraft(chat.Draft{Group: group.ID, Text: "1"})
+	alice.sendDraft(types.Draft{Group: group.ID, Text: "1"})
 	bob.syncAndExpectInbox("1")
 	carol.syncAndExpectInbox("1")
 	return group, alice, bob, carol
@@ -42,11 +43,11 @@ func TestGroupMemberGetsUpdatesOnceTheUserHasWritten(t *testing.T) {
 	if contact, err := bob.GetContact(carol.Fingerprint()); err != nil || !contact.LastSeen.IsZero() {
 		t.Fatalf("a silent member counts as seen: %+v, %v", contact, err)
 	}
-	bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	bob.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	bob.moveTo(3)
 	carol.syncAndExpectInbox("1", "2")
 	bob.relays.Stop(1)
-	carol.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
+	carol.sendDraft(types.Draft{Group: group.ID, Text: "3"})
 	bob.syncAndExpectInbox("1", "3")
 }
 
@@ -56,14 +57,14 @@ func TestRemovedMemberGetsNoFurtherMessage(t *testing.T) {
 	_, err := phone.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint())
 	requireNoError(t, err)
 	syncDevices(alice)
-	alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	notice := "Removed " + carol.getFirstLogin().Address.String() + "."
 	bob.syncAndExpectInbox("1", "2", notice)
 	carol.syncAndExpectInbox("1", notice)
-	if _, err := carol.SendDraft(t.Context(), chat.Draft{Group: group.ID, Text: "3"}); !errors.Is(err, chat.ErrNotMember) {
+	if _, err := carol.SendDraft(t.Context(), types.Draft{Group: group.ID, Text: "3"}); !errors.Is(err, chat.ErrNotMember) {
 		t.Errorf("SendDraft returned %v", err)
 	}
-	if messages, err := bob.ListMessages(chat.MessageQuery{Contact: alice.Fingerprint()}); err != nil || len(messages) > 0 {
+	if messages, err := bob.ListMessages(types.MessageQuery{Contact: alice.Fingerprint()}); err != nil || len(messages) > 0 {
 		t.Errorf("the one-to-one chat has %+v, %v", messages, err)
 	}
 }
@@ -71,10 +72,10 @@ func TestRemovedMemberGetsNoFurtherMessage(t *testing.T) {
 func TestUndeliveredGroupMessageGoesOnlyToTheMemberWhoMoved(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
 	bob.relays.Stop(1)
-	alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	bob.moveTo(3)
 	bob.syncUntilInbox([]*testDevice{alice, carol}, "1", "2")
-	submissions := listEvents[chat.MessageSubmitted](alice)
+	submissions := listEvents[types.MessageSubmitted](alice)
 	if last := submissions[len(submissions)-1]; !slices.Equal(last.Recipients, []profile.Address{bob.getFirstLogin().Address}) {
 		t.Errorf("the message was sent again to %v", last.Recipients)
 	}
@@ -85,11 +86,11 @@ func TestLargestFileArrivesIntact(t *testing.T) {
 	data := make([]byte, chat.MaxFileSize+1)
 	_, err := rand.Read(data)
 	requireNoError(t, err)
-	if _, err := alice.SendDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), File: &chat.File{Data: data}}); err == nil {
+	if _, err := alice.SendDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), File: &types.File{Data: data}}); err == nil {
 		t.Error("a file above the limit was accepted")
 	}
 	text := strings.Repeat("x", chat.MaxTextSize)
-	alice.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: text, File: &chat.File{Name: "../Grüße.png", Data: data[:chat.MaxFileSize]}})
+	alice.sendDraft(types.Draft{Contact: bob.Fingerprint(), Text: text, File: &types.File{Name: "../Grüße.png", Data: data[:chat.MaxFileSize]}})
 	bob.relays.WaitUntilSettled()
 	syncDevices(bob)
 	file, err := bob.ReadAttachment(1, 0)

@@ -8,8 +8,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/fetch"
@@ -19,34 +19,9 @@ import (
 	"example.org/vostok/internal/hedge"
 )
 
-// RelayStatus describes the relay of a current address.
-type RelayStatus struct {
-	Address profile.Address `json:"address"`
-	// FailingSince is when this device first failed to reach the relay, and is zero if the
-	// relay answers. Problem is the failure.
-	FailingSince time.Time `json:"failing_since,omitzero"`
-	Problem      string    `json:"problem,omitempty"`
-	// IsMailboxFull is true if new mail waits on the senders' relays.
-	IsMailboxFull bool `json:"mailbox_full,omitempty"`
-}
-
-// PendingContact is someone who is not known to have everything that they are owed.
-type PendingContact struct {
-	Fingerprint profile.Fingerprint `json:"fingerprint"`
-	// Name and Addresses are empty for a group member whose key has not arrived.
-	Name      string            `json:"name,omitempty"`
-	Addresses []profile.Address `json:"addresses,omitempty"`
-	// UpdateReason says why they lack the newest relay list, and is empty otherwise.
-	UpdateReason string `json:"update_reason,omitempty"`
-	// MessageCount counts the messages, edits and reactions that they lack, and MessageReason
-	// says why. Both reasons may quote another relay.
-	MessageCount  int    `json:"message_count,omitempty"`
-	MessageReason string `json:"message_reason,omitempty"`
-}
-
 // inspection is what the relays have just said.
 type inspection struct {
-	relays []RelayStatus
+	relays []types.RelayStatus
 	// drainFailures has the draining addresses whose relays did not answer.
 	drainFailures map[profile.Address]error
 }
@@ -85,7 +60,7 @@ func (c *Client) inspectRelays(ctx, requestCtx context.Context) (inspection, err
 			continue
 		}
 		state, stateErr := profile.Read(c.Profile, func(tx *store.Tx) (store.RelayState, error) { return tx.GetRelayState(mailbox.Address) })
-		relay := RelayStatus{Address: mailbox.Address, IsMailboxFull: isFull[index]}
+		relay := types.RelayStatus{Address: mailbox.Address, IsMailboxFull: isFull[index]}
 		if err = errors.Join(err, stateErr); failure != nil {
 			relay.FailingSince, relay.Problem = cmp.Or(state.FailingSince, c.Clock.Now()), failure.Error()
 		}
@@ -120,9 +95,9 @@ func (c *Client) inspectRelay(ctx context.Context, mailbox store.Mailbox) (isMai
 func (c *Client) DescribeUnreachableRelay() (string, error) {
 	addresses, addressErr := c.ListAddresses()
 	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
-	var relays []RelayStatus
+	var relays []types.RelayStatus
 	for _, relay := range facts.Relays {
-		if status := (RelayStatus{Address: relay.Address}); slices.Contains(addresses, relay.Address) {
+		if status := (types.RelayStatus{Address: relay.Address}); slices.Contains(addresses, relay.Address) {
 			if relay.IsFailing() {
 				status.FailingSince, status.Problem = relay.FailingSince, "the last attempt has failed"
 			}
@@ -133,8 +108,8 @@ func (c *Client) DescribeUnreachableRelay() (string, error) {
 }
 
 // describeRelayProblem returns what the user can do about the worst of relays, or "".
-func describeRelayProblem(relays []RelayStatus) string {
-	isWorking := func(relay RelayStatus) bool { return relay.Problem == "" }
+func describeRelayProblem(relays []types.RelayStatus) string {
+	isWorking := func(relay types.RelayStatus) bool { return relay.Problem == "" }
 	for _, relay := range relays {
 		if isWorking(relay) {
 			continue
@@ -146,7 +121,7 @@ func describeRelayProblem(relays []RelayStatus) string {
 		return fmt.Sprintf("your relay %s has been unreachable since %s or earlier; if it is permanently down, %s",
 			relay.Address.Domain(), relay.FailingSince.Local().Format("2006-01-02 15:04"), advice)
 	}
-	if index := slices.IndexFunc(relays, func(relay RelayStatus) bool { return relay.IsMailboxFull }); index >= 0 {
+	if index := slices.IndexFunc(relays, func(relay types.RelayStatus) bool { return relay.IsMailboxFull }); index >= 0 {
 		return fmt.Sprintf("your mailbox on %s is full; run 'vostok sync' on each of your devices, or remove those that you no longer use", relays[index].Address.Domain())
 	}
 	return ""
@@ -154,11 +129,11 @@ func describeRelayProblem(relays []RelayStatus) string {
 
 // listPendingContacts joins the progress of the update with that of chat. Those with a
 // failure come first.
-func listPendingContacts(tx *store.Tx, view announce.View) (pending []PendingContact, err error) {
-	byContact, hasFailure := make(map[profile.Fingerprint]PendingContact), make(map[profile.Fingerprint]bool)
+func listPendingContacts(tx *store.Tx, view announce.View) (pending []types.PendingContact, err error) {
+	byContact, hasFailure := make(map[profile.Fingerprint]types.PendingContact), make(map[profile.Fingerprint]bool)
 	for _, contact := range view.Contacts {
 		if contact.State != announce.ContactReached {
-			byContact[contact.Fingerprint], hasFailure[contact.Fingerprint] = PendingContact{UpdateReason: explainUpdate(contact, view)}, contact.Reason != ""
+			byContact[contact.Fingerprint], hasFailure[contact.Fingerprint] = types.PendingContact{UpdateReason: explainUpdate(contact, view)}, contact.Reason != ""
 		}
 	}
 	open, err := tx.ListUnconfirmedDeliveries(false)
@@ -173,7 +148,7 @@ func listPendingContacts(tx *store.Tx, view announce.View) (pending []PendingCon
 		entry.MessageCount, entry.MessageReason = deliveries.Count, cmp.Or(deliveries.Reason, reason)
 		byContact[deliveries.Contact], hasFailure[deliveries.Contact] = entry, hasFailure[deliveries.Contact] || deliveries.Reason != ""
 	}
-	var unfailed []PendingContact
+	var unfailed []types.PendingContact
 	for _, fingerprint := range slices.Sorted(maps.Keys(byContact)) {
 		contact, _, err := tx.GetContact(fingerprint)
 		if err != nil {

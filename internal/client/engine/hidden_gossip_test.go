@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -38,33 +38,33 @@ func TestGossipRevealsNoHiddenAddress(t *testing.T) {
 			syncInTurn(alice)
 			dave.importDevice(alice)
 			group := alice.requireGroup(alice.CreateGroup("a", bob.Fingerprint(), mallory.Fingerprint()))
-			alice.sendDraft(chat.Draft{Group: group.ID, Text: "1"})
+			alice.sendDraft(types.Draft{Group: group.ID, Text: "1"})
 			syncInTurn(bob, mallory)
 			expected, backup, delayed := alice.getCertificate().RelayList().Addresses, alice.writeBackup(), alice.composeDelayedMail(group.ID, bob)
 			requireNoError(t, alice.Block(mallory.Fingerprint()))
-			_, err := alice.Move(t.Context(), relays.Domain(2), move.Options{Now: true, RetireLocator: true})
+			_, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, RetireLocator: true})
 			requireNoError(t, err)
-			alice.sendText(bob, "2", chat.MessageStateSubmitted)
+			alice.sendText(bob, "2", types.MessageStateSubmitted)
 			syncInTurn(bob)
 			switch trigger {
 			case "restored device writes":
-				alice.restoreFrom(backup, false).sendDraft(chat.Draft{Group: group.ID, Text: "3"})
+				alice.restoreFrom(backup, false).sendDraft(types.Draft{Group: group.ID, Text: "3"})
 			case "earlier message arrives":
 				_, _, err := alice.Outgoing.SubmitMail(t.Context(), delayed)
 				requireNoError(t, err)
 			case "mover adds a member":
 				alice.importDevice(dave)
-				alice.sendText(dave, "3", chat.MessageStateSubmitted)
+				alice.sendText(dave, "3", types.MessageStateSubmitted)
 				syncInTurn(dave)
 				alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 				syncInTurn(dave)
-				dave.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
+				dave.sendDraft(types.Draft{Group: group.ID, Text: "3"})
 			default:
 				group = mallory.requireGroup(mallory.CreateGroup("b", alice.Fingerprint(), bob.Fingerprint()))
-				mallory.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
+				mallory.sendDraft(types.Draft{Group: group.ID, Text: "3"})
 			}
 			syncInTurn(bob)
-			bob.sendDraft(chat.Draft{Group: group.ID, Text: "4"})
+			bob.sendDraft(types.Draft{Group: group.ID, Text: "4"})
 			syncInTurn(mallory)
 			if contact, err := mallory.GetContact(alice.Fingerprint()); err != nil || !slices.Equal(contact.Addresses, expected) {
 				t.Errorf("the blocked contact has the addresses %q, expected %q; error %v", contact.Addresses, expected, err)
@@ -83,15 +83,15 @@ func TestNewMemberOfALaterGroupLearnsAHiddenAddress(t *testing.T) {
 			carol.importDevice(bob)
 			bob.importDevice(alice)
 			bob.importDevice(dave)
-			_, err := alice.Move(t.Context(), relays.Domain(2), move.Options{Now: true, RetireLocator: true})
+			_, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, RetireLocator: true})
 			requireNoError(t, err)
-			alice.sendText(bob, "1", chat.MessageStateSubmitted)
+			alice.sendText(bob, "1", types.MessageStateSubmitted)
 			carol.importDevice(alice)
 			syncInTurn(bob)
 			users := []*testDevice{alice, carol}
 			creator := users[creatorIndex]
 			group := creator.requireGroup(creator.CreateGroup("a", bob.Fingerprint(), users[1-creatorIndex].Fingerprint()))
-			creator.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			creator.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			syncInTurn(bob)
 			bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 			syncInTurn(alice, dave)
@@ -110,7 +110,7 @@ func (d *testDevice) listContactAddresses(other *testDevice) []profile.Address {
 }
 
 func (d *testDevice) retireLocator(relayIndex int) {
-	_, err := d.Move(d.t.Context(), d.relays.Domain(relayIndex), move.Options{Now: true, RetireLocator: true})
+	_, err := d.Move(d.t.Context(), d.relays.Domain(relayIndex), types.MoveOptions{Now: true, RetireLocator: true})
 	requireNoError(d.t, err)
 }
 
@@ -156,7 +156,7 @@ func TestMoverIntroducesThemselvesInALaterGroup(t *testing.T) {
 			case "mover adds an address":
 				_, err = alice.AddAddress(t.Context(), relays.Domain(3))
 			case "mover moves again":
-				_, err = alice.Move(t.Context(), relays.Domain(3), move.Options{})
+				_, err = alice.Move(t.Context(), relays.Domain(3), types.MoveOptions{})
 			}
 			requireNoError(t, err)
 			bob.importDevice(alice)
@@ -176,12 +176,12 @@ func TestMoverIntroducesThemselvesToANewMember(t *testing.T) {
 			bob.importDevice(alice)
 			group := alice.requireGroup(alice.CreateGroup("a", bob.Fingerprint()))
 			if trigger != "new group" {
-				alice.sendDraft(chat.Draft{Group: group.ID, Text: "1"})
+				alice.sendDraft(types.Draft{Group: group.ID, Text: "1"})
 				syncInTurn(bob)
 			}
-			_, err := alice.Move(t.Context(), relays.Domain(2), move.Options{RetireLocator: true})
+			_, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{RetireLocator: true})
 			requireNoError(t, err)
-			alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			if trigger == "newer list precedes the message" {
 				_, err = alice.AddAddress(t.Context(), relays.Domain(3))
 				requireNoError(t, err)
@@ -205,9 +205,9 @@ func TestGossipOfAnEarlierLocatorRevealsNoLaterAddress(t *testing.T) {
 	alice.retireLocator(3)
 	bob.importDevice(alice)
 	group := mallory.requireGroup(mallory.CreateGroup("a", alice.Fingerprint(), bob.Fingerprint()))
-	mallory.sendDraft(chat.Draft{Group: group.ID, Text: "1"})
+	mallory.sendDraft(types.Draft{Group: group.ID, Text: "1"})
 	syncInTurn(bob)
-	bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	bob.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	syncInTurn(mallory)
 	if actual := mallory.listContactAddresses(alice); !slices.Equal(actual, expected) {
 		t.Errorf("the creator has the addresses %q, expected %q", actual, expected)
@@ -222,7 +222,7 @@ func TestNewContactGossipsNoHiddenAddress(t *testing.T) {
 	alice.importDevice(dave)
 	alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 	syncInTurn(dave)
-	dave.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	dave.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	mallory.syncAndExpectInbox("1", "2")
 	actual := mallory.listContactAddresses(alice)
 	if !slices.Equal(actual, expected) {
@@ -256,7 +256,7 @@ func TestRemovalNoticeNamesNoHiddenAddress(t *testing.T) {
 			dave.requireGroup(dave.RemoveGroupMember(t.Context(), group.ID, bob.Fingerprint()))
 			mallory.syncAndExpectInbox("1", "Removed "+bob.getFirstLogin().Address.String()+".")
 			hidden := alice.getCertificate().RelayList().Addresses[0]
-			for _, downloaded := range listEvents[profile.MessageDownloaded](mallory) {
+			for _, downloaded := range listEvents[types.MessageDownloaded](mallory) {
 				received, err := pgpmime.Decrypt(mallory.Identity, downloaded.Raw, nil)
 				if requireNoError(t, err); slices.Contains(received.To, hidden) {
 					t.Errorf("%q lists the hidden address: %q", received.Text, received.To)
@@ -275,7 +275,7 @@ func TestMessageThatOmitsABlockedMemberCausesNoLeak(t *testing.T) {
 			alice.importDevice(mallory)
 			bob.importDevice(mallory)
 			group := alice.requireGroup(alice.CreateGroup("a", bob.Fingerprint()))
-			alice.sendDraft(chat.Draft{Group: group.ID, Text: "1"})
+			alice.sendDraft(types.Draft{Group: group.ID, Text: "1"})
 			if isAddedAgain {
 				alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, mallory.Fingerprint()))
 				alice.requireGroup(alice.RemoveGroupMember(t.Context(), group.ID, mallory.Fingerprint()))
@@ -290,7 +290,7 @@ func TestMessageThatOmitsABlockedMemberCausesNoLeak(t *testing.T) {
 			_, _, err := alice.Outgoing.SubmitMail(t.Context(), delayed)
 			requireNoError(t, err)
 			bob.syncUntilStored("delayed")
-			bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			bob.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			mallory.syncUntilStored("2")
 			if actual := mallory.listContactAddresses(alice); !slices.Equal(actual, expected) {
 				t.Errorf("the blocked contact has the addresses %q, expected %q", actual, expected)
@@ -336,7 +336,7 @@ func TestMoverIntroducesThemselvesToNobodyWhoMayBeExcluded(t *testing.T) {
 			alice.retireLocator(3)
 			if alice.relays.WaitUntilSettled(); trigger == "stranger's group" {
 				group = stranger.requireGroup(stranger.CreateGroup("a", alice.Fingerprint(), dave.Fingerprint()))
-				stranger.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+				stranger.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			} else {
 				bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 			}
@@ -360,12 +360,12 @@ func TestMessageThatOvertakesTheAdditionOfABlockedContactCausesNoLeak(t *testing
 	alice.relays.Stop(1)
 	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, mallory.Fingerprint()))
 	alice.retireLocator(3)
-	alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	carol.syncUntilStored("2")
 	alice.relays.Restart(1)
 	syncInTurn(bob)
 	carol.syncUntilStored("Added " + mallory.getFirstLogin().Address.String() + ".")
-	carol.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
+	carol.sendDraft(types.Draft{Group: group.ID, Text: "3"})
 	mallory.syncUntilStored("3")
 	actual := mallory.listContactAddresses(alice)
 	if !slices.Equal(actual, expected) {

@@ -12,12 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/locate"
-	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/relay/relaytest"
 )
@@ -86,7 +84,7 @@ func (a *privacyAudit) recordRequest(request *http.Request) error {
 }
 
 // recordMail takes the last lines of the armor as a sample of the ciphertext.
-func (a *privacyAudit) recordMail(download profile.MessageDownloaded) {
+func (a *privacyAudit) recordMail(download types.MessageDownloaded) {
 	parsed, err := mail.ReadMessage(bytes.NewReader(download.Raw))
 	requireNoError(a.t, err)
 	body, err := io.ReadAll(parsed.Body)
@@ -142,7 +140,7 @@ func (a *privacyAudit) syncAll() {
 func (a *privacyAudit) listDisclosures() []disclosure {
 	for _, d := range a.devices {
 		a.recordIndex(d)
-		for _, download := range listEvents[profile.MessageDownloaded](d) {
+		for _, download := range listEvents[types.MessageDownloaded](d) {
 			a.recordMail(download)
 		}
 	}
@@ -195,7 +193,7 @@ func (a *privacyAudit) expectAbsent(mailbox address.Address, ids []api.DeliveryI
 }
 
 // hideMove returns the address that d has left.
-func (a *privacyAudit) hideMove(d *testDevice, relayIndex int, options move.Options) address.Address {
+func (a *privacyAudit) hideMove(d *testDevice, relayIndex int, options types.MoveOptions) address.Address {
 	former := d.getFirstLogin().Address
 	a.recordIndex(d)
 	options.Now = true
@@ -231,17 +229,17 @@ func testTwoHiddenMoves(t *testing.T, hasSibling bool) {
 	for _, relayIndex := range []int{2, 3} {
 		exchangeTexts := func(text string) {
 			for _, contact := range contacts {
-				contact.sendDraft(chat.Draft{Contact: mover.Fingerprint(), Text: text})
-				mover.sendDraft(chat.Draft{Contact: contact.Fingerprint(), Text: text})
+				contact.sendDraft(types.Draft{Contact: mover.Fingerprint(), Text: text})
+				mover.sendDraft(types.Draft{Contact: contact.Fingerprint(), Text: text})
 			}
 		}
 		domain := a.relays.Domain(relayIndex)
 		exchangeTexts("fetched before " + domain)
 		a.syncAll()
 		exchangeTexts("unconfirmed before " + domain)
-		formers = append(formers, a.hideMove(mover, relayIndex, move.Options{NoForward: true}))
+		formers = append(formers, a.hideMove(mover, relayIndex, types.MoveOptions{NoForward: true}))
 		for _, contact := range contacts {
-			contact.sendDraft(chat.Draft{Contact: mover.Fingerprint(), Text: "during the move to " + domain})
+			contact.sendDraft(types.Draft{Contact: mover.Fingerprint(), Text: "during the move to " + domain})
 		}
 		a.syncAll()
 		exchangeTexts("on " + domain)
@@ -272,15 +270,15 @@ func testQueriedDomainsAfterAHiddenMove(t *testing.T, hasContactMoved bool) {
 	}
 	contact := a.addUser(contactRelayIndex, mover)
 	phone := a.addDevice(mover.linkSibling())
-	mover.sendDraft(chat.Draft{Contact: contact.Fingerprint(), Text: "1"})
+	mover.sendDraft(types.Draft{Contact: contact.Fingerprint(), Text: "1"})
 	if hasContactMoved {
 		// No forward brings the message to the new address, so both devices keep the former one as its location.
 		syncInTurn(phone)
-		a.hideMove(contact, 1, move.Options{NoForward: true})
+		a.hideMove(contact, 1, types.MoveOptions{NoForward: true})
 		mover.importDevice(contact)
 		phone.importDevice(contact)
 	}
-	former := a.hideMove(mover, 2, move.Options{NoForward: true})
+	former := a.hideMove(mover, 2, types.MoveOptions{NoForward: true})
 	a.syncAll()
 	a.relays.Clock().Jump(16 * 24 * time.Hour) // The rechecks are due.
 	a.syncAll()
@@ -302,7 +300,7 @@ func lookUpAfterAHiddenMove(t *testing.T, stoppedIndexes ...int) (indexes []int)
 	a := &privacyAudit{t: t, relays: relaytest.Start(t, 4, relaytest.Options{})}
 	mover := a.addUser(0)
 	syncInTurn(a.addUser(1, mover))
-	a.hideMove(mover, 1, move.Options{NoForward: true})
+	a.hideMove(mover, 1, types.MoveOptions{NoForward: true})
 	for _, index := range stoppedIndexes {
 		a.relays.Stop(index)
 	}
@@ -342,9 +340,9 @@ func TestBlockedContactCannotRecognizeTheNewAddress(t *testing.T) {
 			group := member.requireGroup(member.CreateGroup("Hiking", mover.Fingerprint(), blocked.Fingerprint()))
 			writeAll := func(text string, authors ...*testDevice) {
 				for _, d := range authors {
-					d.sendDraft(chat.Draft{Group: group.ID, Text: text})
+					d.sendDraft(types.Draft{Group: group.ID, Text: text})
 				}
-				blocked.sendDraft(chat.Draft{Contact: mover.Fingerprint(), Text: text})
+				blocked.sendDraft(types.Draft{Contact: mover.Fingerprint(), Text: text})
 				a.syncAll()
 			}
 			writeAll("first", member)
@@ -353,7 +351,7 @@ func TestBlockedContactCannotRecognizeTheNewAddress(t *testing.T) {
 			if hasEarlierDrain {
 				mover.moveTo(4)
 			}
-			a.hideMove(mover, 3, move.Options{RetireLocator: true})
+			a.hideMove(mover, 3, types.MoveOptions{RetireLocator: true})
 			a.syncAll()
 			writeAll("after", member, mover, blocked)
 			a.relays.Clock().Jump(16 * 24 * time.Hour) // The rechecks are due.
@@ -373,7 +371,7 @@ func TestBlockedContactCannotRecognizeTheNewAddress(t *testing.T) {
 				}
 			}
 			a.expectAbsent(current, knownIDs)
-			for _, download := range listEvents[profile.MessageDownloaded](blocked) {
+			for _, download := range listEvents[types.MessageDownloaded](blocked) {
 				if bytes.Contains(download.Raw, []byte(current)) {
 					t.Errorf("the blocked contact has got mail that names %s:\n%s", current, download.Raw)
 				}

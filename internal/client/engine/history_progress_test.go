@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
 )
@@ -47,7 +48,7 @@ func transferHistory(t *testing.T, messageCount, filesPerMessage, fileSize int, 
 		for index := range messageCount {
 			now, data := laptop.Clock.Now(), make([]byte, fileSize)
 			rand.Read(data)
-			row := store.Message{Contact: bob.Fingerprint(), MessageID: fmt.Sprint(index), State: store.MessageReceived, SentAt: now, StoredAt: now}
+			row := store.Message{Contact: bob.Fingerprint(), MessageID: fmt.Sprint(index), State: types.MessageStateReceived, SentAt: now, StoredAt: now}
 			requireNoError(t, laptop.Chat.InsertMessage(tx, &row, slices.Repeat([]pgpmime.Attachment{{FileName: "photo", Data: data}}, filesPerMessage)))
 		}
 		return laptop.Siblings.RequestComparison(tx)

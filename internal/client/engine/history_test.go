@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/relay"
@@ -59,7 +59,7 @@ func (d *testDevice) transferHistory(contact *testDevice, fileLists [][]pgpmime.
 	requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
 		for index, files := range fileLists {
 			now := d.Clock.Now()
-			row := store.Message{Contact: contact.Fingerprint(), MessageID: fmt.Sprint(index), State: store.MessageReceived, SentAt: now, StoredAt: now}
+			row := store.Message{Contact: contact.Fingerprint(), MessageID: fmt.Sprint(index), State: types.MessageStateReceived, SentAt: now, StoredAt: now}
 			requireNoError(t, d.Chat.InsertMessage(tx, &row, files))
 		}
 		return d.Siblings.RequestComparison(tx)
@@ -72,11 +72,11 @@ func (d *testDevice) transferHistory(contact *testDevice, fileLists [][]pgpmime.
 }
 
 // readAllFiles returns the files of each message by Message-ID.
-func (d *testDevice) readAllFiles() map[string][]chat.File {
+func (d *testDevice) readAllFiles() map[string][]types.File {
 	d.t.Helper()
-	messages, err := d.ListMessages(chat.MessageQuery{})
+	messages, err := d.ListMessages(types.MessageQuery{})
 	requireNoError(d.t, err)
-	files := make(map[string][]chat.File)
+	files := make(map[string][]types.File)
 	for _, message := range messages {
 		for index := range message.Attachments {
 			file, err := d.ReadAttachment(message.ID, index)

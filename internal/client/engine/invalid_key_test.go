@@ -9,7 +9,7 @@ import (
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/vcard"
 )
@@ -27,6 +27,6 @@ func TestInvalidKeyOfOneMemberBlocksNoOther(t *testing.T) {
 	requireNoError(t, err)
 	group, err := alice.CreateGroup("Hiking", bob.Fingerprint(), invalid.Fingerprint())
 	requireNoError(t, err)
-	alice.sendDraft(chat.Draft{Group: group.ID, Text: "1"})
+	alice.sendDraft(types.Draft{Group: group.ID, Text: "1"})
 	bob.syncAndExpectInbox("1")
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/ProtonMail/go-crypto/openpgp"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/knownissue"
 )
 
@@ -23,7 +23,7 @@ func TestKnownIssueSiblingShowsMailThatFollowsAnOfflineBlock(t *testing.T) {
 	phone := laptop.linkSibling()
 	requireNoError(t, laptop.Block(bob.Fingerprint()))
 	relays.Clock().Jump(time.Second)
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	syncInTurn(phone)
 	runComparison(laptop, phone)
@@ -39,7 +39,7 @@ func TestKnownIssueRestoreRemovesBothClonesOfAMachine(t *testing.T) {
 	backup := bob.writeBackup()
 	original, cloned := bob.copyProfile()
 	original.Options.Location, cloned.Options.Location = location, location
-	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	alice.sendText(original, "1", types.MessageStateSubmitted)
 	syncInTurn(original, cloned, original)
 	original.expectDeviceCount(2)
 	syncInTurn(original.restoreFrom(backup, false))

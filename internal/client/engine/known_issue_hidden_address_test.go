@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/knownissue"
 )
 
@@ -28,7 +28,7 @@ func TestKnownIssueAdditionOfABlockedDeltaChatUserRevealsASharedAddress(t *testi
 	mallory := bob.importOtherProgram("mallory@relay2.test")
 	requireNoError(t, alice.Block(alice.importOtherProgram("mallory@relay2.test")))
 	alice.retireLocator(3)
-	alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	bob.syncUntilStored("2")
 	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, mallory))
 	knownissue.ExpectFailure(t, !bob.revealsAddress(group.ID, alice), "the addition has the hidden address")

@@ -4,9 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/records"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/knownissue"
 )
 
@@ -14,17 +12,17 @@ func TestKnownIssueSendLeavesEarlierChatAtADeadAddress(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	bob.importDevice(alice)
 	relays.Stop(1)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
-	_, err := bob.Move(t.Context(), relays.Domain(2), move.Options{Now: true})
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
+	_, err := bob.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true})
 	requireNoError(t, err)
 	relays.WaitUntil("the update has arrived", func() bool {
 		syncDevices(bob)
 		status, err := bob.GetStatus(t.Context())
 		requireNoError(t, err)
-		return status.State == records.ChangeStateServed
+		return status.State == types.ChangeStateServed
 	})
 	alice.refreshedAt.Store(nil)
-	alice.sendText(bob, "2", chat.MessageStateSubmitted)
+	alice.sendText(bob, "2", types.MessageStateSubmitted)
 	relays.WaitUntil("the second message has arrived", func() bool {
 		syncDevices(bob)
 		return slices.Contains(bob.listInbox(), "2")

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -28,7 +28,7 @@ func (c countingConnection) Read(data []byte) (int, error) {
 func (d *testDevice) sendRandomFile(to *testDevice, size int) {
 	data := make([]byte, size)
 	_, _ = rand.Read(data)
-	d.sendDraft(chat.Draft{Contact: to.Fingerprint(), Text: "file", File: &chat.File{Name: "a", Data: data}})
+	d.sendDraft(types.Draft{Contact: to.Fingerprint(), Text: "file", File: &types.File{Name: "a", Data: data}})
 	d.relays.WaitUntilSettled()
 }
 

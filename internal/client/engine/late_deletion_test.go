@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -14,7 +14,7 @@ func TestContactsDeletionOfAMessageUndoesNoLaterContactDeletion(t *testing.T) {
 	relays, bob, laptop := startChat(t, 2)
 	laptop.importDevice(bob)
 	phone := laptop.linkSibling()
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	syncInTurn(laptop, phone)
 	relays.Clock().Jump(2 * time.Minute)
 	bob.deleteFirstMessage()
@@ -27,11 +27,11 @@ func TestContactsDeletionOfAMessageUndoesNoLaterContactDeletion(t *testing.T) {
 func TestOwnGroupMessageUndoesOnlyAnEarlierContactDeletion(t *testing.T) {
 	group, _, laptop, carol := startGroup(t)
 	phone := laptop.linkSibling()
-	laptop.sendDraft(chat.Draft{Group: group.ID, Text: "1"})
+	laptop.sendDraft(types.Draft{Group: group.ID, Text: "1"})
 	requireNoError(t, laptop.DeleteContact(carol.Fingerprint()))
 	syncInTurn(laptop, phone)
 	phone.expectContactCount(1)
-	laptop.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	laptop.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	syncInTurn(phone)
 	phone.expectContactCount(2)
 }
@@ -42,7 +42,7 @@ func TestGroupMessageUndoesADeletionWithAFastClock(t *testing.T) {
 	requireNoError(t, phone.DeleteContact(carol.Fingerprint()))
 	syncInTurn(phone, laptop)
 	laptop.expectContactCount(1)
-	laptop.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	laptop.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	syncInTurn(phone)
 	phone.expectContactCount(2)
 }
@@ -53,7 +53,7 @@ func TestContactDeletionOutlastsAGroupMessageFromAFastClock(t *testing.T) {
 	syncInTurn(laptop, phone)
 	phone = phone.openWithClockOffset(48 * time.Hour)
 	laptop = laptop.openWithClockOffset(49 * time.Hour)
-	laptop.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	laptop.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	syncInTurn(phone)
 	phone.expectTexts("1", "2")
 	requireNoError(t, phone.DeleteContact(bob.Fingerprint()))

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/records"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -51,8 +51,8 @@ func TestStatusReportsNoProblemWithTheCompleteMoveOfASibling(t *testing.T) {
 			announceClosing(t, relays, 0, "relay3.test")
 			relays.WaitUntilSettled()
 			syncInTurn(phone, laptop)
-			result, err := phone.ReplaceAddresses(t.Context(), "", move.Options{})
-			if err != nil || result.State != records.ChangeStateQueued {
+			result, err := phone.ReplaceAddresses(t.Context(), "", types.MoveOptions{})
+			if err != nil || result.State != types.ChangeStateQueued {
 				t.Fatalf("ReplaceAddresses = %+v, %v; expected a queued change", result, err)
 			}
 			if hasReadRecord {
@@ -70,26 +70,26 @@ func TestLeavingNamesTheRelayThatCannotBeAsked(t *testing.T) {
 	relays, alice, _ := startChat(t, 2)
 	announceClosing(t, relays, 0, "relay2.test")
 	relays.Stop(0)
-	if _, err := alice.ReplaceAddresses(t.Context(), "", move.Options{}); !errors.Is(err, ErrNoSuggestion) || !strings.Contains(err.Error(), "relay1.test") {
+	if _, err := alice.ReplaceAddresses(t.Context(), "", types.MoveOptions{}); !errors.Is(err, ErrNoSuggestion) || !strings.Contains(err.Error(), "relay1.test") {
 		t.Errorf("ReplaceAddresses = %v, expected ErrNoSuggestion with the failure of relay1.test", err)
 	}
 }
 
 func TestLeavingKeepsTheMoveOfASibling(t *testing.T) {
 	t.Parallel()
-	for name, leave := range map[string]func(*testDevice) (move.ChangeResult, error){
-		"before the relay is picked": func(d *testDevice) (move.ChangeResult, error) {
-			return d.ReplaceAddresses(t.Context(), "", move.Options{})
+	for name, leave := range map[string]func(*testDevice) (types.ChangeResult, error){
+		"before the relay is picked": func(d *testDevice) (types.ChangeResult, error) {
+			return d.ReplaceAddresses(t.Context(), "", types.MoveOptions{})
 		},
-		"after the relay is picked": func(d *testDevice) (move.ChangeResult, error) {
+		"after the relay is picked": func(d *testDevice) (types.ChangeResult, error) {
 			return d.changeList(t.Context(), "", func(ctx context.Context) (*move.SavedChange, error) {
-				return d.Moves.LeaveRelays(ctx, []string{"relay1.test"}, "relay2.test", move.Options{})
+				return d.Moves.LeaveRelays(ctx, []string{"relay1.test"}, "relay2.test", types.MoveOptions{})
 			})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			result, err := leave(startMoveOnSibling(t))
-			if err != nil || result.State != records.ChangeStateUnchanged || !slices.Equal(listDomains(result.Addresses), []string{"relay3.test"}) {
+			if err != nil || result.State != types.ChangeStateUnchanged || !slices.Equal(listDomains(result.Addresses), []string{"relay3.test"}) {
 				t.Errorf("result is %+v, %v; expected the sibling's address, unchanged", result, err)
 			}
 		})
@@ -109,10 +109,10 @@ func TestLeavingKeepsTheAddressesOnOtherRelays(t *testing.T) {
 				requireNoError(t, err)
 			}
 			announceClosing(t, relays, 0, test.suggested...)
-			if _, err := alice.ReplaceAddresses(t.Context(), "", move.Options{RetireLocator: true}); err == nil {
+			if _, err := alice.ReplaceAddresses(t.Context(), "", types.MoveOptions{RetireLocator: true}); err == nil {
 				t.Error("the locator is retired, although it names an address that stays")
 			}
-			result, err := alice.ReplaceAddresses(t.Context(), "", move.Options{})
+			result, err := alice.ReplaceAddresses(t.Context(), "", types.MoveOptions{})
 			if err != nil || !slices.Equal(listDomains(result.Addresses), test.expected) {
 				t.Errorf("ReplaceAddresses = %+v, %v; expected addresses on %v", result, err, test.expected)
 			}

@@ -3,12 +3,12 @@ package engine
 import (
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 )
 
 func (d *testDevice) deleteFirstMessage() {
 	d.t.Helper()
-	messages, err := d.ListMessages(chat.MessageQuery{})
+	messages, err := d.ListMessages(types.MessageQuery{})
 	requireNoError(d.t, err)
 	_, err = d.DeleteMessage(d.t.Context(), messages[0].ID)
 	requireNoError(d.t, err)
@@ -20,7 +20,7 @@ func restoreAfterLocalDeletion(t *testing.T) (bob, laptop, tablet, phone *testDe
 	_, bob, laptop = startChat(t, 2)
 	tablet = laptop.linkSibling()
 	backup := laptop.writeBackup()
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	syncInTurn(laptop, tablet, laptop)
 	laptop.deleteFirstMessage()
 	phone = laptop.restoreFrom(backup, true)

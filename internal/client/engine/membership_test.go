@@ -12,9 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/fetch"
-	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
@@ -56,7 +55,7 @@ func TestMessageWaitsForAMembersKey(t *testing.T) {
 		"chat-group-id": "abcdefghijk", "chat-group-member-fpr": fmt.Sprint(bob.Fingerprint(), " ", carol.Fingerprint()),
 	}})
 	bob.syncAndExpectInbox("welcome")
-	_, err := bob.SendDraft(t.Context(), chat.Draft{Group: "abcdefghijk", Text: "reply"})
+	_, err := bob.SendDraft(t.Context(), types.Draft{Group: "abcdefghijk", Text: "reply"})
 	requireNoError(t, err)
 	carol.syncAndExpectInbox()
 	if received, err := pgpmime.Decrypt(alice.Identity, relays.FetchMail(login)[0], nil); err != nil || received.Headers["vostok-lacks-keys"] == "" {
@@ -70,8 +69,8 @@ func TestMessageWaitsForAMembersKey(t *testing.T) {
 
 func TestQueuedMessageSkipsWhomItMayNoLongerReach(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
-	queue := func(text string) chat.Message {
-		message, err := alice.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: text})
+	queue := func(text string) types.Message {
+		message, err := alice.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: text})
 		requireNoError(t, err)
 		return message
 	}
@@ -102,18 +101,18 @@ func TestGroupHidesARetiredListFromABlockedMember(t *testing.T) {
 				_, err := alice.RemoveGroupMember(t.Context(), group.ID, alice.Fingerprint())
 				requireNoError(t, err)
 			}
-			moved, err := alice.Move(t.Context(), alice.relays.Domain(3), move.Options{Now: true, RetireLocator: true})
+			moved, err := alice.Move(t.Context(), alice.relays.Domain(3), types.MoveOptions{Now: true, RetireLocator: true})
 			requireNoError(t, err)
 			if !leavesGroup {
-				alice.sendDraft(chat.Draft{Group: group.ID, Text: "moved"})
+				alice.sendDraft(types.Draft{Group: group.ID, Text: "moved"})
 			}
 			exchangeMail(alice, bob)
 			if contact, err := bob.GetContact(alice.Fingerprint()); err != nil || !slices.Contains(contact.Addresses, moved.Address) {
 				t.Fatalf("Bob has %+v, error %v", contact, err)
 			}
-			bob.sendDraft(chat.Draft{Group: group.ID, Text: "later"})
+			bob.sendDraft(types.Draft{Group: group.ID, Text: "later"})
 			mallory.syncAndExpectInbox("1", "later")
-			for _, downloaded := range listEvents[profile.MessageDownloaded](mallory) {
+			for _, downloaded := range listEvents[types.MessageDownloaded](mallory) {
 				received, err := pgpmime.Decrypt(mallory.Identity, downloaded.Raw, nil)
 				requireNoError(t, err)
 				shown := fmt.Sprint(received.To, received.Headers)
@@ -130,10 +129,10 @@ func TestGroupHidesARetiredListFromABlockedMember(t *testing.T) {
 
 func TestResendHidesARetiredListFromABlockedContact(t *testing.T) {
 	relays, alice, mallory := startChat(t, 3)
-	alice.sendText(mallory, "before the block", chat.MessageStateSubmitted)
+	alice.sendText(mallory, "before the block", types.MessageStateSubmitted)
 	mallory.syncAndExpectInbox("before the block")
 	requireNoError(t, alice.Block(mallory.Fingerprint()))
-	moved, err := alice.Move(t.Context(), relays.Domain(2), move.Options{Now: true, RetireLocator: true})
+	moved, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, RetireLocator: true})
 	requireNoError(t, err)
 	relays.Stop(0)
 	syncDevices(alice)
@@ -175,11 +174,11 @@ func TestInviteLinkAdmitsUntilItIsWithdrawn(t *testing.T) {
 	requireNoError(t, alice.WithdrawInviteLink(""))
 	expectJoin(carol, withdrawn, 1, false)
 	retired := getLink("")
-	_, err = alice.Move(t.Context(), relays.Domain(2), move.Options{Now: true, RetireLocator: true})
+	_, err = alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, RetireLocator: true})
 	requireNoError(t, err)
 	expectJoin(carol, retired, 1, false)
 	expectJoin(carol, getLink(""), 1, true)
-	carol.sendText(alice, "joined", chat.MessageStateSubmitted)
+	carol.sendText(alice, "joined", types.MessageStateSubmitted)
 	alice.syncAndExpectInbox("joined")
 }
 
@@ -190,14 +189,14 @@ func TestLargeMailIsStoredOnceForTwoAddresses(t *testing.T) {
 	alice.importDevice(bob)
 	data := make([]byte, 1<<20)
 	_, _ = rand.Read(data)
-	alice.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "file", File: &chat.File{Name: "a", Data: data}})
+	alice.sendDraft(types.Draft{Contact: bob.Fingerprint(), Text: "file", File: &types.File{Name: "a", Data: data}})
 	relays.WaitUntil("both copies have arrived", func() bool {
 		syncDevices(bob)
-		return len(slices.DeleteFunc(listEvents[profile.MessageFetched](bob), func(fetched profile.MessageFetched) bool {
+		return len(slices.DeleteFunc(listEvents[types.MessageFetched](bob), func(fetched types.MessageFetched) bool {
 			return fetched.Err != nil || fetched.Raw != nil && len(fetched.Raw) < len(data)
 		})) == 2
 	})
-	downloadCount := len(slices.DeleteFunc(listEvents[profile.MessageDownloaded](bob), func(downloaded profile.MessageDownloaded) bool {
+	downloadCount := len(slices.DeleteFunc(listEvents[types.MessageDownloaded](bob), func(downloaded types.MessageDownloaded) bool {
 		return downloaded.Raw != nil && len(downloaded.Raw) < len(data)
 	}))
 	if downloadCount != 1 || !slices.Equal(bob.listInbox(), []string{"file"}) {
@@ -207,7 +206,7 @@ func TestLargeMailIsStoredOnceForTwoAddresses(t *testing.T) {
 
 func TestSyncAcknowledgesOverItsIMAPConnection(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	fallback := bob.Tunnels.Fallback
 	bob.Tunnels.Fallback = transportFunc(func(request *http.Request) (*http.Response, error) {
 		if bob.Tunnels.SelectRoute(request) != fetch.RouteFallback {
@@ -243,9 +242,9 @@ func TestOnlineDeviceSubmitsOverItsIMAPConnection(t *testing.T) {
 			t.Errorf("%s: Submit returned %v", name, err)
 		}
 	}
-	_, err := alice.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	_, err := alice.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	requireNoError(t, err)
-	relays.WaitUntil("the message is submitted", func() bool { return len(listEvents[chat.MessageSubmitted](alice)) > 0 })
+	relays.WaitUntil("the message is submitted", func() bool { return len(listEvents[types.MessageSubmitted](alice)) > 0 })
 	if bob.syncAndExpectInbox("1"); tunneledCount.Load() != 3 {
 		t.Errorf("%d mails went through the tunnel, expected 3", tunneledCount.Load())
 	}
@@ -260,10 +259,10 @@ func TestRunReportsWhatAnotherProcessStores(t *testing.T) {
 		pgpmime.Message{From: alice.getFirstLogin().Address, MessageID: "a", Date: time.Now(), Text: "1"})
 	requireNoError(t, err)
 	requireNoError(t, other.receiveBatch(t.Context(), "other@relay2.test", 1, []fetch.Message{{UID: 1, Raw: raw}}))
-	bob.relays.WaitUntil("Run has reported the message", func() bool { return len(listEvents[chat.MessageStored](bob)) > 0 })
-	alice.sendText(bob, "2", chat.MessageStateSubmitted)
-	bob.relays.WaitUntil("Run has reported its own", func() bool { return len(listEvents[chat.MessageStored](bob)) > 1 })
-	if events := listEvents[chat.MessageStored](bob); len(events) != 2 || events[0].Message.Text != "1" || events[1].Message.Text != "2" {
+	bob.relays.WaitUntil("Run has reported the message", func() bool { return len(listEvents[types.MessageStored](bob)) > 0 })
+	alice.sendText(bob, "2", types.MessageStateSubmitted)
+	bob.relays.WaitUntil("Run has reported its own", func() bool { return len(listEvents[types.MessageStored](bob)) > 1 })
+	if events := listEvents[types.MessageStored](bob); len(events) != 2 || events[0].Message.Text != "1" || events[1].Message.Text != "2" {
 		t.Errorf("events are %+v", events)
 	}
 }

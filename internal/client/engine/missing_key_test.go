@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
@@ -29,7 +30,7 @@ func TestSiblingSendsToAMemberWhoseKeyTheSenderLacked(t *testing.T) {
 			laptop, erin := bob.linkSibling(), createTestDevice(t, alice.relays, 2)
 			syncInTurn(laptop, bob)
 			bob.addMemberWithoutKey(group.ID, erin)
-			bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			bob.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			if !hasKeyFirst {
 				syncInTurn(laptop)
 			}
@@ -46,7 +47,7 @@ func TestSiblingSendsToAMemberWhomTheRelayHasDeferred(t *testing.T) {
 	phone := alice.linkSibling()
 	syncInTurn(phone, alice)
 	alice.relays.Stop(0)
-	queued, err := alice.SendDraft(t.Context(), chat.Draft{Group: group.ID, Text: "2"})
+	queued, err := alice.SendDraft(t.Context(), types.Draft{Group: group.ID, Text: "2"})
 	requireNoError(t, err)
 	alice.relays.Restart(0)
 	mail, err := profile.Read(alice.Profile, func(tx *store.Tx) (outgoing.Mail, error) {
@@ -78,10 +79,10 @@ func TestSiblingSendsNoExpiredMessageToAMemberWhoseKeyTheSenderLacked(t *testing
 		t.Run(absence.String(), func(t *testing.T) {
 			group, alice, bob, _ := startGroup(t)
 			laptop, erin := bob.linkSibling(), createTestDevice(t, alice.relays, 2)
-			requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour))
+			requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour))
 			syncInTurn(laptop, bob)
 			bob.addMemberWithoutKey(group.ID, erin)
-			bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			bob.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			alice.relays.WaitUntilSettled()
 			alice.relays.Clock().Jump(absence)
 			syncInTurn(laptop)
@@ -89,7 +90,7 @@ func TestSiblingSendsNoExpiredMessageToAMemberWhoseKeyTheSenderLacked(t *testing
 			syncInTurn(laptop, laptop)
 			alice.relays.WaitUntilSettled()
 			syncInTurn(erin)
-			if messages, err := erin.ListMessages(chat.MessageQuery{Group: group.ID}); err != nil || (len(messages) > 0) != isExpected {
+			if messages, err := erin.ListMessages(types.MessageQuery{Group: group.ID}); err != nil || (len(messages) > 0) != isExpected {
 				t.Errorf("the member has %d messages, error %v; expected a message: %t", len(messages), err, isExpected)
 			}
 		})

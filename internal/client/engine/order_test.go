@@ -11,7 +11,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
@@ -92,11 +92,11 @@ func TestConcurrentMessageKeepsTheOrderOfASlowDevice(t *testing.T) {
 		message := pgpmime.Message{MessageID: next.id, Previous: next.previous, Headers: map[string]string{"chat-group-id": "abcdefghijk"}}
 		d.receiveDated(next.sender, start.Add(time.Duration(next.minute)*time.Minute), message)
 	}
-	messages, err := d.ListMessages(chat.MessageQuery{Group: "abcdefghijk", SenderOrder: true})
+	messages, err := d.ListMessages(types.MessageQuery{Group: "abcdefghijk", SenderOrder: true})
 	if err != nil || len(messages) != 5 {
 		t.Fatalf("the history has %d messages, expected 5; error %v", len(messages), err)
 	}
-	index := slices.IndexFunc(messages, func(message chat.Message) bool { return message.Text == "second" })
+	index := slices.IndexFunc(messages, func(message types.Message) bool { return message.Text == "second" })
 	if index != 4 {
 		t.Errorf("the last message has index %d, expected 4", index)
 	}
@@ -129,12 +129,12 @@ func TestMessageFollowsEverythingThatItsWriterHasRead(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
 	for index, writer := range []*testDevice{bob.openWithClockOffset(3 * time.Hour), carol.openWithClockOffset(-3 * time.Hour), alice} {
 		syncInTurn(writer)
-		writer.sendDraft(chat.Draft{Group: group.ID, Text: fmt.Sprint(index + 2)})
+		writer.sendDraft(types.Draft{Group: group.ID, Text: fmt.Sprint(index + 2)})
 	}
 	for _, reader := range []*testDevice{alice, bob, carol} {
 		syncInTurn(reader)
-		messages, err := reader.ListMessages(chat.MessageQuery{Group: group.ID, SenderOrder: true})
-		if err != nil || len(messages) != 4 || !slices.IsSortedFunc(messages, func(first, second chat.Message) int { return cmp.Compare(first.Text, second.Text) }) {
+		messages, err := reader.ListMessages(types.MessageQuery{Group: group.ID, SenderOrder: true})
+		if err != nil || len(messages) != 4 || !slices.IsSortedFunc(messages, func(first, second types.Message) int { return cmp.Compare(first.Text, second.Text) }) {
 			t.Errorf("messages = %+v, expected 1 to 4; error %v", messages, err)
 		}
 	}
@@ -158,7 +158,7 @@ func TestDeletionThatOvertakesAMessageDoesNotMoveItsAnswer(t *testing.T) {
 			requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
 				return d.Chat.InsertMessage(tx, &store.Message{
 					Kind: store.KindTombstone, MessageID: "1", Contact: bob.Certificate.Fingerprint(), Group: "abcdefghijk",
-					State: store.MessageReceived, SentAt: start.Add(50 * time.Minute), StoredAt: time.Now(),
+					State: types.MessageStateReceived, SentAt: start.Add(50 * time.Minute), StoredAt: time.Now(),
 				}, nil)
 			}))
 		}

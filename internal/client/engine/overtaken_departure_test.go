@@ -3,7 +3,7 @@ package engine
 import (
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 )
 
 func TestOvertakenDepartureKeepsTheInviteLink(t *testing.T) {
@@ -15,7 +15,7 @@ func TestOvertakenDepartureKeepsTheInviteLink(t *testing.T) {
 	carol.syncUntilStored("I left the group.")
 	alice.relays.Stop(1)
 	alice.relays.Restart(0)
-	carol.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	carol.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	alice.syncUntilStored("2")
 	alice.relays.Restart(1)
 	alice.syncUntilStored("I left the group.")

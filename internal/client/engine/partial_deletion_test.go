@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 )
 
@@ -22,11 +22,11 @@ func TestContactDeletionCoversMessagesThatTheDeviceLacked(t *testing.T) {
 	for syncCount := range 5 {
 		t.Run(fmt.Sprint("after ", syncCount, " steps of the comparison"), func(t *testing.T) {
 			_, laptop, bob := startChat(t, 2)
-			laptop.sendText(bob, "1", chat.MessageStateSubmitted)
+			laptop.sendText(bob, "1", types.MessageStateSubmitted)
 			backup := laptop.writeBackup()
-			laptop.sendText(bob, "2", chat.MessageStateSubmitted)
+			laptop.sendText(bob, "2", types.MessageStateSubmitted)
 			syncInTurn(bob)
-			bob.sendText(laptop, "3", chat.MessageStateSubmitted)
+			bob.sendText(laptop, "3", types.MessageStateSubmitted)
 			syncInTurn(laptop)
 			phone := laptop.restoreFrom(backup, true)
 			syncInTurn([]*testDevice{phone, laptop, phone, laptop}[:syncCount]...)
@@ -52,7 +52,7 @@ func TestContactDeletionKeepsALaterMessageThatArrivesAsHistory(t *testing.T) {
 			// This is the state after a relay has lost the mail that only the laptop had fetched.
 			now := relays.Clock().Now().Add(offsets[1])
 			requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
-				return laptop.InsertMessage(tx, &store.Message{Contact: bob.Fingerprint(), MessageID: "1@localhost", State: store.MessageReceived, SentAt: now, StoredAt: now, Text: "1"}, nil)
+				return laptop.InsertMessage(tx, &store.Message{Contact: bob.Fingerprint(), MessageID: "1@localhost", State: types.MessageStateReceived, SentAt: now, StoredAt: now, Text: "1"}, nil)
 			}))
 			runComparison(phone, laptop.openWithClockOffset(time.Minute+offsets[1]))
 			phone.expectTexts("1")
@@ -67,12 +67,12 @@ func TestOnlyALaterGroupMessageUndoesAContactDeletion(t *testing.T) {
 		t.Run(fmt.Sprint(hasLaterMessage), func(t *testing.T) {
 			group, alice, laptop, _ := startGroup(t)
 			phone := laptop.linkSibling()
-			alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			syncInTurn(laptop)
 			requireNoError(t, laptop.DeleteContact(alice.Fingerprint()))
 			syncInTurn(laptop)
 			if alice.relays.Clock().Jump(time.Minute); hasLaterMessage {
-				alice.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
+				alice.sendDraft(types.Draft{Group: group.ID, Text: "3"})
 			}
 			syncInTurn(phone)
 			if contact, err := phone.GetContact(alice.Fingerprint()); err != nil || contact.LastSeen.IsZero() == hasLaterMessage {

@@ -7,7 +7,7 @@ import (
 	"os"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/store"
 )
@@ -29,13 +29,13 @@ func (d *testDevice) expectDeviceCount(expected int) {
 func TestCopiesOfAProfileBecomeSiblings(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	original, copied := bob.copyProfile()
-	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	alice.sendText(original, "1", types.MessageStateSubmitted)
 	syncInTurn(original)
-	alice.sendText(original, "2", chat.MessageStateSubmitted)
+	alice.sendText(original, "2", types.MessageStateSubmitted)
 	for range 3 {
 		syncInTurn(copied, original)
 	}
-	alice.sendText(original, "3", chat.MessageStateSubmitted)
+	alice.sendText(original, "3", types.MessageStateSubmitted)
 	for _, device := range []*testDevice{original, copied} {
 		if syncInTurn(device); len(device.listInbox()) != 3 {
 			t.Fatalf("inbox = %q, expected 3 messages", device.listInbox())
@@ -52,7 +52,7 @@ func TestCopiesOfAProfileBecomeSiblings(t *testing.T) {
 func TestCopyGetsMailFromARunningOriginal(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	original, copied := bob.copyProfile()
-	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	alice.sendText(original, "1", types.MessageStateSubmitted)
 	syncInTurn(original)
 	original.startRun()
 	copied.startRun()
@@ -62,7 +62,7 @@ func TestCopyGetsMailFromARunningOriginal(t *testing.T) {
 func TestCopyGetsMailThatTheOriginalHasAcknowledged(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	original, copied := bob.copyProfile()
-	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	alice.sendText(original, "1", types.MessageStateSubmitted)
 	syncInTurn(original, copied, original, copied, original)
 	copied.syncAndExpectInbox("1")
 }
@@ -73,7 +73,7 @@ func TestRolledBackProfileStaysOneDevice(t *testing.T) {
 	requireNoError(t, err)
 	lost, rolledBack := bob.copyProfile()
 	otherProcess := rolledBack.openSameProfile()
-	alice.sendText(lost, "1", chat.MessageStateSubmitted)
+	alice.sendText(lost, "1", types.MessageStateSubmitted)
 	syncInTurn(lost, rolledBack, otherProcess, rolledBack)
 	rolledBack.expectDeviceCount(1)
 	if id := rolledBack.GetDeviceID(); id == lost.GetDeviceID() || id != otherProcess.GetDeviceID() {
@@ -86,7 +86,7 @@ func TestRolledBackProfileStaysOneDevice(t *testing.T) {
 
 func TestResetCursorIsNoSignOfACopy(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	syncInTurn(bob)
 	owner := bob.getFirstLogin().Address
 	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return resetMailboxProgress(tx, owner) }))
@@ -100,7 +100,7 @@ func TestRepeatedRollbackAddsNoDevice(t *testing.T) {
 	for range 5 {
 		var started *testDevice
 		image, started = image.copyProfile()
-		alice.sendText(started, "1", chat.MessageStateSubmitted)
+		alice.sendText(started, "1", types.MessageStateSubmitted)
 		syncInTurn(started, started)
 		started.expectDeviceCount(1)
 	}
@@ -112,7 +112,7 @@ func TestThreeCopiesOfAProfileBecomeSiblings(t *testing.T) {
 	first, third := first.copyProfile()
 	copies, texts := []*testDevice{first, second, third}, []string{"1", "2", "3"}
 	for index, device := range copies {
-		alice.sendText(device, texts[index], chat.MessageStateSubmitted)
+		alice.sendText(device, texts[index], types.MessageStateSubmitted)
 		syncInTurn(device)
 	}
 	for range 5 {
@@ -126,7 +126,7 @@ func TestThreeCopiesOfAProfileBecomeSiblings(t *testing.T) {
 
 func TestCursorThatAnEarlierReleaseResetCausesNoWarning(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	syncInTurn(bob)
 	owner, options := bob.getFirstLogin().Address, bob.buildOptions()
 	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.ResetMailboxProgress(owner) }))
@@ -149,7 +149,7 @@ func TestRestoreRemovesAnOriginalThatWasRolledBackSinceTheBackup(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	backup := bob.writeBackup()
 	lost, rolledBack := bob.copyProfile()
-	alice.sendText(lost, "1", chat.MessageStateSubmitted)
+	alice.sendText(lost, "1", types.MessageStateSubmitted)
 	syncInTurn(lost, rolledBack)
 	syncInTurn(lost.restoreFrom(backup, false))
 	lost.expectRemoval(true)
@@ -159,7 +159,7 @@ func TestRestoreRemovesAnOriginalThatWasRolledBackSinceTheBackup(t *testing.T) {
 func TestRestoreOfABackupFromAfterASplitRemovesOnlyItsWriter(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	original, copied := bob.copyProfile()
-	alice.sendText(original, "1", chat.MessageStateSubmitted)
+	alice.sendText(original, "1", types.MessageStateSubmitted)
 	syncInTurn(original, copied, original)
 	syncInTurn(original.restoreBackup(false))
 	original.expectRemoval(true)
@@ -170,7 +170,7 @@ func TestRestoreOfABackupFromAfterASplitRemovesOnlyItsWriter(t *testing.T) {
 // that syncs second takes the successor ID.
 func (d *testDevice) splitProfile(contact *testDevice, isCopyFirst bool) (original, copied *testDevice) {
 	original, copied = d.copyProfile()
-	contact.sendText(original, "1", chat.MessageStateSubmitted)
+	contact.sendText(original, "1", types.MessageStateSubmitted)
 	if isCopyFirst {
 		syncInTurn(copied, original, copied)
 	} else {
@@ -219,7 +219,7 @@ func TestRestoreRemovesTheCopyThatWroteTheBackup(t *testing.T) {
 			first, second := bob.copyProfile()
 			writer, other := second, first
 			backup := writer.writeBackup()
-			alice.sendText(writer, "1", chat.MessageStateSubmitted)
+			alice.sendText(writer, "1", types.MessageStateSubmitted)
 			if isCopyFirst {
 				first, second = second, first
 			}
@@ -255,7 +255,7 @@ func TestRestoreRemovesTheSurvivorOfAMutualRemoval(t *testing.T) {
 			requireNoError(t, errors.Join(laptopErr, phoneErr))
 			if syncInTurn(phone); isRolledBack {
 				lost, rolledBack := phone.copyProfile()
-				alice.sendText(lost, "1", chat.MessageStateSubmitted)
+				alice.sendText(lost, "1", types.MessageStateSubmitted)
 				syncInTurn(lost, rolledBack)
 				phone = rolledBack
 			}
@@ -302,7 +302,7 @@ func TestOfflineRemovalKeepsASeparateCopyUnderEitherID(t *testing.T) {
 func TestRelayRollbackLinksNoSucceededID(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	lost, rolledBack := bob.copyProfile()
-	alice.sendText(lost, "1", chat.MessageStateSubmitted)
+	alice.sendText(lost, "1", types.MessageStateSubmitted)
 	syncInTurn(lost)
 	rollBackRelay := snapshotRelayDisk(t, relays, 1)
 	syncInTurn(rolledBack, rolledBack)

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -41,7 +41,7 @@ func TestDateOutOfRangeBreaksNeitherFetchNorJSON(t *testing.T) {
 			_, _, err := tx.InsertMessage(store.Message{MessageID: "old@b", SentAt: time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)})
 			return err
 		}))
-		messages, err := d.ListMessages(chat.MessageQuery{})
+		messages, err := d.ListMessages(types.MessageQuery{})
 		requireNoError(t, err)
 		_, err = json.Marshal(messages)
 		requireNoError(t, err)

@@ -5,8 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/client/types"
 )
 
 func TestSupersededAmendmentIsNotSent(t *testing.T) {
@@ -20,7 +19,7 @@ func TestSupersededAmendmentIsNotSent(t *testing.T) {
 	relays.Clock().Jump(time.Minute)
 	requireNoError(t, errors.Join(laptop.EditMessage(t.Context(), sent.ID, "9"), laptop.ReactToMessage(t.Context(), sent.ID, "b")))
 	syncInTurn(phone, bob)
-	if count := len(listEvents[profile.MessageFetched](bob)); count != 3 {
+	if count := len(listEvents[types.MessageFetched](bob)); count != 3 {
 		t.Errorf("the recipient has fetched %d mails, expected the message and 2 amendments", count)
 	}
 	bob.expectTexts("9")
@@ -29,11 +28,11 @@ func TestSupersededAmendmentIsNotSent(t *testing.T) {
 func TestMessagesBeforeAnOfflineDepartureAreFromAMember(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)
 	offline := alice.openOfflineChat()
-	_, err := offline.SendDraft(t.Context(), chat.Draft{Group: group.ID, Text: "2"})
-	requireNoError(t, errors.Join(err, offline.SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour)))
+	_, err := offline.SendDraft(t.Context(), types.Draft{Group: group.ID, Text: "2"})
+	requireNoError(t, errors.Join(err, offline.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour)))
 	alice.requireGroup(offline.RemoveGroupMember(t.Context(), group.ID, alice.Fingerprint()))
 	syncInTurn(alice, bob)
-	expectChatTimer(t, bob.Client, chat.Chat{Group: group.ID}, time.Hour)
+	expectChatTimer(t, bob.Client, types.Chat{Group: group.ID}, time.Hour)
 	bob.expectMembership(group.ID, alice, false)
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/store"
@@ -28,7 +29,7 @@ func TestOmissionByVostokRemovesNobody(t *testing.T) {
 			}))
 			const offset = 61 * 24 * time.Hour
 			sender, bob = sender.openWithClockOffset(offset), bob.openWithClockOffset(offset)
-			sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
+			sender.sendDraft(types.Draft{Group: created.ID, Text: "2"})
 			bob.syncAndExpectInbox("1", "2")
 			stored, err := bob.GetGroup(created.ID)
 			if isListed := slices.Contains(stored.Members, omitted.Fingerprint()); err != nil || !isListed {
@@ -45,7 +46,7 @@ func TestRestoredCreatorLearnsAnOldRemoval(t *testing.T) {
 	syncInTurn(bob, alice)
 	alice.relays.Clock().Jump(61 * 24 * time.Hour)
 	restored := alice.restoreFrom(backup, false)
-	bob.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
+	bob.sendDraft(types.Draft{Group: created.ID, Text: "2"})
 	restored.syncAndExpectInbox("2")
 	isListed := slices.Contains(restored.requireGroup(restored.GetGroup(created.ID)).Members, carol.Fingerprint())
 	if isListed {
@@ -65,7 +66,7 @@ func keepsRemovedMemberAfterAbsence(t *testing.T, deletesNotice, isSenderTheCrea
 	sender.requireGroup(sender.RemoveGroupMember(t.Context(), created.ID, removed.Fingerprint()))
 	syncInTurn(sender, bob)
 	if deletesNotice {
-		messages, err := sender.ListMessages(chat.MessageQuery{Group: created.ID})
+		messages, err := sender.ListMessages(types.MessageQuery{Group: created.ID})
 		requireNoError(t, err)
 		_, err = sender.DeleteMessage(t.Context(), messages[len(messages)-1].ID)
 		requireNoError(t, err)
@@ -73,7 +74,7 @@ func keepsRemovedMemberAfterAbsence(t *testing.T, deletesNotice, isSenderTheCrea
 	}
 	sender.relays.Clock().Jump(61 * 24 * time.Hour)
 	restored := bob.restoreFrom(backup, false)
-	sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
+	sender.sendDraft(types.Draft{Group: created.ID, Text: "2"})
 	restored.syncAndExpectInbox("1", "2")
 	return slices.Contains(restored.requireGroup(restored.GetGroup(created.ID)).Members, removed.Fingerprint())
 }
@@ -98,7 +99,7 @@ func TestDeletedNoticeHidesNoRemovalFromAnAbsentMember(t *testing.T) {
 // The sender has not heard of the omitted member, and has deleted the only message that References could name.
 func TestMessageWithoutReferencesExpelsNoMemberOfAQuietGroup(t *testing.T) {
 	created, omitted, bob, sender := startGroup(t)
-	messages, err := sender.ListMessages(chat.MessageQuery{Group: created.ID})
+	messages, err := sender.ListMessages(types.MessageQuery{Group: created.ID})
 	requireNoError(t, err)
 	_, err = sender.DeleteMessage(t.Context(), messages[0].ID)
 	requireNoError(t, err)
@@ -110,7 +111,7 @@ func TestMessageWithoutReferencesExpelsNoMemberOfAQuietGroup(t *testing.T) {
 		return tx.PutGroup(state)
 	}))
 	sender.relays.Clock().Jump(61 * 24 * time.Hour)
-	sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
+	sender.sendDraft(types.Draft{Group: created.ID, Text: "2"})
 	syncInTurn(bob)
 	members := bob.requireGroup(bob.GetGroup(created.ID)).Members
 	if !slices.Contains(members, omitted.Fingerprint()) {
@@ -134,7 +135,7 @@ func TestBlockedRemoverHidesNoRemovalFromAnAbsentMember(t *testing.T) {
 	sender.expectMembership(created.ID, removed, false)
 	sender.relays.Clock().Jump(61 * 24 * time.Hour)
 	restored := bob.restoreFrom(backup, false)
-	sender.sendDraft(chat.Draft{Group: created.ID, Text: "2"})
+	sender.sendDraft(types.Draft{Group: created.ID, Text: "2"})
 	restored.syncUntilStored("2")
 	isListed := slices.Contains(restored.requireGroup(restored.GetGroup(created.ID)).Members, removed.Fingerprint())
 	if isListed {

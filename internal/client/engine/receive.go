@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/locate"
 	"example.org/vostok/internal/client/profile"
@@ -21,9 +21,9 @@ import (
 func (c *Client) receiveBatch(ctx context.Context, mailbox profile.Address, uidValidity uint32, batch []fetch.Message) error {
 	for _, message := range batch {
 		if message.IsCopy {
-			c.Emit(profile.CopySkipped{Mailbox: mailbox, UID: message.UID, Head: message.GetPrefix(), ArrivedAt: message.ArrivedAt})
+			c.Emit(types.CopySkipped{Mailbox: mailbox, UID: message.UID, Head: message.GetPrefix(), ArrivedAt: message.ArrivedAt})
 		} else {
-			c.Emit(profile.MessageDownloaded{Mailbox: mailbox, UID: message.UID, Raw: message.Raw, ArrivedAt: message.ArrivedAt})
+			c.Emit(types.MessageDownloaded{Mailbox: mailbox, UID: message.UID, Raw: message.Raw, ArrivedAt: message.ArrivedAt})
 		}
 	}
 	return c.Chat.DecodeBatch(batch, func(mails []chat.IncomingMail) error { return c.storeMails(ctx, mailbox, uidValidity, mails) })
@@ -58,7 +58,7 @@ func (c *Client) applyMails(tx *store.Tx, mailbox profile.Address, uidValidity u
 			continue
 		}
 		tx.OnCommit(func() {
-			c.Emit(profile.MessageFetched{Mailbox: mailbox, UIDValidity: uidValidity, UID: incoming.UID, Raw: incoming.Raw, Err: incoming.Err})
+			c.Emit(types.MessageFetched{Mailbox: mailbox, UIDValidity: uidValidity, UID: incoming.UID, Raw: incoming.Raw, Err: incoming.Err})
 		})
 		if incoming.IsCopy {
 			continue
@@ -128,7 +128,7 @@ func (c *Client) applyContent(tx *store.Tx, mailbox profile.Address, incoming *c
 		return err
 	}
 	if received.Certificate != nil && (received.Sender == nil || received.Sender.Fingerprint() != received.Certificate.Fingerprint()) {
-		if _, err := c.Contacts.MergeCertificate(tx, received.Certificate, contacts.SourceUpdate, nil); err != nil {
+		if _, err := c.Contacts.MergeCertificate(tx, received.Certificate, types.SourceUpdate, nil); err != nil {
 			return err
 		}
 	}

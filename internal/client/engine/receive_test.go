@@ -15,6 +15,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
@@ -36,7 +37,7 @@ type offlineDevice struct {
 	t       certtest.Failer
 	user    certtest.User
 	lastUID uint32
-	events  []profile.Event
+	events  []types.Event
 }
 
 func requireNoError(t certtest.Failer, err error) {
@@ -61,7 +62,7 @@ func seedOfflineDevice(t certtest.Failer, directory string, contacts ...certtest
 		})
 	}
 	var err error
-	d.Client, err = Seed(directory, content, profile.Options{OnEvent: func(event profile.Event) { d.events = append(d.events, event) }})
+	d.Client, err = Seed(directory, content, types.Options{OnEvent: func(event types.Event) { d.events = append(d.events, event) }})
 	requireNoError(t, err)
 	return d
 }
@@ -107,7 +108,7 @@ func (d *offlineDevice) buildUpdate(certificate *cert.Certificate) []byte {
 	return keyupdate.Assemble(from, pgpmime.NewMessageID(), time.Now(), [][]byte{chunks[0].Recipients[0].KeyPacket}, payloads.V2)
 }
 
-func (d *offlineDevice) importCards(cards ...vcard.Card) contacts.ImportResult {
+func (d *offlineDevice) importCards(cards ...vcard.Card) types.ImportResult {
 	d.t.Helper()
 	var file []byte
 	for _, card := range cards {
@@ -121,7 +122,7 @@ func (d *offlineDevice) importCards(cards ...vcard.Card) contacts.ImportResult {
 	return result
 }
 
-func (d *offlineDevice) mustGetContact(user certtest.User) contacts.Contact {
+func (d *offlineDevice) mustGetContact(user certtest.User) types.Contact {
 	d.t.Helper()
 	contact, err := d.GetContact(user.Identity.Fingerprint())
 	requireNoError(d.t, err)
@@ -130,7 +131,7 @@ func (d *offlineDevice) mustGetContact(user certtest.User) contacts.Contact {
 
 func (d *offlineDevice) joinTexts() string {
 	d.t.Helper()
-	messages, err := d.ListMessages(chat.MessageQuery{})
+	messages, err := d.ListMessages(types.MessageQuery{})
 	requireNoError(d.t, err)
 	var texts []string
 	for _, message := range messages {
@@ -153,16 +154,16 @@ func TestStoredRelayListNeverRegresses(t *testing.T) {
 		for step := range rapid.IntRange(1, 8).Draw(t, "step_count") {
 			version := certtest.InitialVersion + rapid.Uint32Range(0, 4).Draw(t, "version")
 			certificate := peer.Certify(t, version, profile.Address(fmt.Sprintf("peer%d@relay.test", step)))
-			switch rapid.SampledFrom([]contacts.CertificateSource{contacts.SourceUpdate, contacts.SourceChat, contacts.SourceGossip, contacts.SourceVCard}).Draw(t, "source") {
-			case contacts.SourceUpdate:
+			switch rapid.SampledFrom([]types.CertificateSource{types.SourceUpdate, types.SourceChat, types.SourceGossip, types.SourceVCard}).Draw(t, "source") {
+			case types.SourceUpdate:
 				d.receiveMail(d.buildUpdate(certificate))
-			case contacts.SourceGossip:
+			case types.SourceGossip:
 				gossip := []pgpmime.Gossip{{Address: peer.Address, Certificate: certificate}}
 				d.receiveMail(d.buildChat(gossiper, gossiper.Certificate, pgpmime.Message{Text: "gossip", Gossip: gossip}))
-			case contacts.SourceChat:
+			case types.SourceChat:
 				d.receiveMail(d.buildChat(peer, certificate, pgpmime.Message{Text: "chat"}))
 				isContact = true
-			case contacts.SourceVCard:
+			case types.SourceVCard:
 				d.importCards(vcard.Card{Certificate: certificate})
 				isContact = true
 			}
@@ -194,7 +195,7 @@ func TestUpdateChangesOnlyTheRelayList(t *testing.T) {
 	if len(d.events) != 5 {
 		t.Fatalf("%d events, expected 2 downloads, 2 fetches and 1 update", len(d.events))
 	}
-	if event, _ := d.events[3].(contacts.ContactUpdated); event.Source != contacts.SourceUpdate || event.PreviousVersion != before.Version {
+	if event, _ := d.events[3].(types.ContactUpdated); event.Source != types.SourceUpdate || event.PreviousVersion != before.Version {
 		t.Errorf("event = %+v", d.events[3])
 	}
 }
@@ -222,7 +223,7 @@ func TestBlockingDiscardsMessagesButMergesRelayList(t *testing.T) {
 	requireNoError(t, d.Block(fingerprint))
 	moved := peer.Certify(t, certtest.InitialVersion+1, "peer@new.test")
 	d.receiveMail(d.buildChat(peer, moved, pgpmime.Message{Text: "blocked"}))
-	if _, err := d.QueueDraft(t.Context(), chat.Draft{Contact: fingerprint, Text: "reply"}); !errors.Is(err, chat.ErrContactBlocked) {
+	if _, err := d.QueueDraft(t.Context(), types.Draft{Contact: fingerprint, Text: "reply"}); !errors.Is(err, chat.ErrContactBlocked) {
 		t.Errorf("QueueDraft returned %v", err)
 	}
 	requireNoError(t, d.Unblock(fingerprint))
@@ -242,7 +243,7 @@ func FuzzMalformedMailBlocksNoOther(f *testing.F) {
 	f.Fuzz(func(t *testing.T, raw []byte) {
 		d.t, d.events = t, nil
 		d.receiveMail(raw, d.buildChat(peer, peer.Certificate, pgpmime.Message{Text: "valid"}))
-		if event, _ := d.events[len(d.events)-1].(chat.MessageStored); event.Message.Text != "valid" {
+		if event, _ := d.events[len(d.events)-1].(types.MessageStored); event.Message.Text != "valid" {
 			t.Errorf("last event = %+v", d.events[len(d.events)-1])
 		}
 	})

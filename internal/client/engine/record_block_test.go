@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/store"
 )
 
@@ -19,7 +19,7 @@ func TestBlockInTheAccountRecordDoesNotApplyToWaitingMail(t *testing.T) {
 			if wasBlocked {
 				requireNoError(t, alice.Block(bob.Fingerprint()))
 			}
-			bob.sendText(alice, "1", chat.MessageStateSubmitted)
+			bob.sendText(alice, "1", types.MessageStateSubmitted)
 			requireNoError(t, alice.Records.UpdateAccount(t.Context(), func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
 				stored.State.PutBlocks([]account.Block{{Contact: bob.Fingerprint(), Revision: 1 << 62, IsBlocked: !wasBlocked}})
 				return nil
@@ -40,7 +40,7 @@ func TestBlockInTheAccountRecordReachesTheAddressBook(t *testing.T) {
 			relays, alice, bob := startChat(t, 2)
 			if bob.importDevice(alice); isRunning {
 				alice.startRun()
-				bob.sendText(alice, "1", chat.MessageStateSubmitted)
+				bob.sendText(alice, "1", types.MessageStateSubmitted)
 				alice.waitForInbox("1")
 			}
 			requireNoError(t, alice.Records.UpdateAccount(t.Context(), func(tx *store.Tx, stored *announce.Account, _ time.Time) error {

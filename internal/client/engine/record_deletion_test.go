@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/store"
 )
 
@@ -32,7 +32,7 @@ func TestDeletionInTheAccountRecordEndsWithAMessageOrANewDevice(t *testing.T) {
 	backup := alice.writeBackup()
 	requireDeletion("on a new device beside an older one", alice.restoreFrom(backup, true), true)
 	requireDeletion("on a linked device", alice.linkSibling(), true)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	requireDeletion("after a message", alice, false)
 	requireDeletion("on a new device without an older one", alice.restoreFrom(backup, false), false)
 }

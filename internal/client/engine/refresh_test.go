@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -37,7 +37,7 @@ func (d *testDevice) restoreFrom(path string, keepsOriginal bool) *testDevice {
 	requireNoError(d.t, err)
 	defer func() { requireNoError(d.t, backup.Close()) }()
 	restored := &testDevice{t: d.t, relays: d.relays, directory: d.t.TempDir()}
-	options := devices.RestoreOptions{Passphrase: "passphrase", KeepOriginal: keepsOriginal}
+	options := types.RestoreOptions{Passphrase: "passphrase", KeepOriginal: keepsOriginal}
 	return restored.adoptClient(Restore(d.t.Context(), restored.directory, backup, options, restored.buildOptions()))
 }
 
@@ -59,9 +59,9 @@ func TestRunningOnlyDeviceSharesItsMessagesWithARestoredOne(t *testing.T) {
 		linked, err := original.ListDevices()
 		return err == nil && len(linked) == 2
 	})
-	original.sendText(bob, "1", chat.MessageStateSubmitted)
+	original.sendText(bob, "1", types.MessageStateSubmitted)
 	restored.syncAndExpectInbox()
-	if messages, err := restored.ListMessages(chat.MessageQuery{}); err != nil || len(messages) != 1 {
+	if messages, err := restored.ListMessages(types.MessageQuery{}); err != nil || len(messages) != 1 {
 		t.Errorf("the restored device has %d messages, expected 1; error %v", len(messages), err)
 	}
 }
@@ -81,7 +81,7 @@ func TestQueueIsSubmittedOnlyAfterTheWaitingMailIsRead(t *testing.T) {
 			requireNoError(t, laptop.Block(bob.Fingerprint()))
 			syncDevices(laptop)
 			relays.WaitUntilSettled()
-			_, err := phone.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+			_, err := phone.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 			requireNoError(t, err)
 			submitQueue(phone)
 			phone.waitUntilQueueIsEmpty()
@@ -95,7 +95,7 @@ func TestRunOfARemovedDeviceSubmitsNothing(t *testing.T) {
 	phone := laptop.linkSibling()
 	_, err := laptop.RemoveDevice(t.Context(), "sibling")
 	requireNoError(t, err)
-	_, err = phone.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	_, err = phone.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	requireNoError(t, err)
 	if _, err := phone.submitMessages(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
 		t.Errorf("submitMessages returned %v, expected ErrDeviceRemoved", err)
@@ -110,7 +110,7 @@ func TestTimerChangeReachesAMemberWhoseAdditionWaits(t *testing.T) {
 	_, err := alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint())
 	requireNoError(t, err)
 	alice.relays.WaitUntilSettled()
-	requireNoError(t, bob.openSameProfile().SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour))
+	requireNoError(t, bob.openSameProfile().SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour))
 	alice.relays.WaitUntilSettled()
 	if syncDevices(dave); !slices.Contains(dave.listInbox(), "Messages now disappear after 1h0m0s.") {
 		t.Errorf("the new member's inbox is %q, expected the change of the timer", dave.listInbox())
@@ -166,7 +166,7 @@ func TestRunReadsBeforeItSubmitsAfterAChangeOfNetwork(t *testing.T) {
 			syncDevices(laptop)
 			relays.WaitUntilSettled()
 			// A mail of this size does not use the IMAP connection.
-			_, err := phone.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), File: &chat.File{Name: "a", Data: make([]byte, 100_000)}})
+			_, err := phone.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), File: &types.File{Name: "a", Data: make([]byte, 100_000)}})
 			requireNoError(t, err)
 			phone.waitUntilQueueIsEmpty()
 			bob.syncAndExpectInbox()

@@ -8,8 +8,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/automove"
@@ -24,40 +24,13 @@ const maxPublicRelays = 24
 // ErrNoSuggestion means that the user's operators have named no relay that accepts a new address.
 var ErrNoSuggestion = errors.New("no relay is suggested")
 
-// RelaySource says why a relay is listed.
-type RelaySource string
-
-// The values of RelaySource, in the order of ListRelays.
-const (
-	RelaySourceCurrent    RelaySource = "current"
-	RelaySourceSuggestion RelaySource = "suggestion"
-	RelaySourcePartner    RelaySource = "partner"
-	RelaySourcePublic     RelaySource = "public"
-)
-
-// ListedRelay is what a relay has just said about itself.
-type ListedRelay struct {
-	Domain string      `json:"domain"`
-	Source RelaySource `json:"source"`
-	// NamedBy is the user's relay whose operator has named a suggestion or a partner.
-	NamedBy string `json:"named_by,omitempty"`
-	// FreeAccounts is how many more accounts the relay accepts. It is nil if IsStock or Problem is set.
-	FreeAccounts *uint64 `json:"free_accounts,omitempty"`
-	// IsStock means that the server has no Vostok API, as a stock chatmail relay.
-	IsStock bool `json:"is_stock,omitempty"`
-	// ClosingDate is zero unless the relay has announced a shutdown.
-	ClosingDate time.Time `json:"closing_date,omitzero"`
-	// Problem says why the relay did not answer. It may quote the relay.
-	Problem string `json:"problem,omitempty"`
-}
-
 // relaySurvey is what the user's relays say or, if they do not answer, have last said.
 type relaySurvey struct {
 	*announce.Account
-	current []ListedRelay
+	current []types.ListedRelay
 	// suggested has every suggestion. named has the suggestions and partners on which the user never had an address.
 	suggested []string
-	named     []ListedRelay
+	named     []types.ListedRelay
 	public    []string
 }
 
@@ -71,7 +44,7 @@ func (c *Client) surveyRelays(ctx context.Context) (*relaySurvey, error) {
 	survey := &relaySurvey{Account: a}
 	for _, domain := range listDomains(a.State.ListAddresses()) {
 		if !containsRelay(survey.current, domain) {
-			survey.current = append(survey.current, ListedRelay{Domain: domain, Source: RelaySourceCurrent})
+			survey.current = append(survey.current, types.ListedRelay{Domain: domain, Source: types.RelaySourceCurrent})
 		}
 	}
 	partners := make([][]string, len(survey.current))
@@ -80,32 +53,32 @@ func (c *Client) surveyRelays(ctx context.Context) (*relaySurvey, error) {
 		suggested := cmp.Or(answer.info.Shutdown, &api.ShutdownNotice{}).SuggestedRelays
 		if partners[index] = answer.info.PartnerRelays; answer.err != nil {
 			partners[index] = remembered[own.Domain].Partners
-			if stored := slices.IndexFunc(notices, func(known ShutdownNotice) bool { return known.Relay == own.Domain }); stored >= 0 {
+			if stored := slices.IndexFunc(notices, func(known types.ShutdownNotice) bool { return known.Relay == own.Domain }); stored >= 0 {
 				own.ClosingDate, suggested = notices[stored].Date, notices[stored].SuggestedRelays
 			}
 		}
 		suggested = automove.ParseDomains(suggested, notice.MaxSuggestions)
 		survey.suggested, survey.public = append(survey.suggested, suggested...), append(survey.public, answer.listPublicRelays()...)
-		survey.named = survey.appendNew(survey.named, suggested, RelaySourceSuggestion, own.Domain)
+		survey.named = survey.appendNew(survey.named, suggested, types.RelaySourceSuggestion, own.Domain)
 	}
 	for index, own := range survey.current {
-		survey.named = survey.appendNew(survey.named, automove.ParseDomains(partners[index], api.MaxPartners), RelaySourcePartner, own.Domain)
+		survey.named = survey.appendNew(survey.named, automove.ParseDomains(partners[index], api.MaxPartners), types.RelaySourcePartner, own.Domain)
 	}
 	return survey, ctx.Err()
 }
 
 // appendNew adds those of domains that relays lacks, and on which the user never had an address.
-func (s *relaySurvey) appendNew(relays []ListedRelay, domains []string, source RelaySource, namedBy string) []ListedRelay {
+func (s *relaySurvey) appendNew(relays []types.ListedRelay, domains []string, source types.RelaySource, namedBy string) []types.ListedRelay {
 	for _, domain := range domains {
 		if !containsRelay(relays, domain) && !containsRelay(s.current, domain) && !s.State.HasLeft(domain) {
-			relays = append(relays, ListedRelay{Domain: domain, Source: source, NamedBy: namedBy})
+			relays = append(relays, types.ListedRelay{Domain: domain, Source: source, NamedBy: namedBy})
 		}
 	}
 	return relays
 }
 
-func containsRelay(relays []ListedRelay, domain string) bool {
-	return slices.ContainsFunc(relays, func(relay ListedRelay) bool { return relay.Domain == domain })
+func containsRelay(relays []types.ListedRelay, domain string) bool {
+	return slices.ContainsFunc(relays, func(relay types.ListedRelay) bool { return relay.Domain == domain })
 }
 
 // listFailing returns the domains of the closing relays or, without any, of the unreachable ones.
@@ -125,7 +98,7 @@ func (s *relaySurvey) listFailing() []string {
 }
 
 // ListRelays is the method of package client.
-func (c *Client) ListRelays(ctx context.Context) ([]ListedRelay, error) {
+func (c *Client) ListRelays(ctx context.Context) ([]types.ListedRelay, error) {
 	defer c.HTTPTransport.CloseIdleConnections()
 	survey, err := c.surveyRelays(ctx)
 	if err != nil {
@@ -138,7 +111,7 @@ func (c *Client) ListRelays(ctx context.Context) ([]ListedRelay, error) {
 	}
 	// The second round asks the relays that the samples of the first have added.
 	for round, describedCount := 0, 0; round < 2; round++ {
-		relays = survey.appendNew(relays, survey.public, RelaySourcePublic, "")
+		relays = survey.appendNew(relays, survey.public, types.RelaySourcePublic, "")
 		relays = relays[:min(len(relays), len(survey.named)+maxPublicRelays)]
 		for _, answer := range c.describeRelays(ctx, relays[describedCount:]) {
 			survey.public = append(survey.public, answer.listPublicRelays()...)
@@ -150,9 +123,9 @@ func (c *Client) ListRelays(ctx context.Context) ([]ListedRelay, error) {
 
 // orderTargets returns those of named that accept an address: the suggestions before the partners, and each
 // in a random order that is weighted by capacity. It never returns an empty list without ErrNoSuggestion.
-func (c *Client) orderTargets(ctx context.Context, survey *relaySurvey, named []ListedRelay) ([]string, error) {
+func (c *Client) orderTargets(ctx context.Context, survey *relaySurvey, named []types.ListedRelay) ([]string, error) {
 	c.describeRelays(ctx, named)
-	targets, failures := make(map[RelaySource][]move.Target), []error{ErrNoSuggestion}
+	targets, failures := make(map[types.RelaySource][]move.Target), []error{ErrNoSuggestion}
 	for _, relay := range named {
 		switch {
 		case relay.Problem != "":
@@ -167,7 +140,7 @@ func (c *Client) orderTargets(ctx context.Context, survey *relaySurvey, named []
 	}
 	if len(targets) > 0 {
 		random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-		return append(move.OrderTargets(random, targets[RelaySourceSuggestion]), move.OrderTargets(random, targets[RelaySourcePartner])...), nil
+		return append(move.OrderTargets(random, targets[types.RelaySourceSuggestion]), move.OrderTargets(random, targets[types.RelaySourcePartner])...), nil
 	}
 	if len(named) == 0 {
 		failures[0] = fmt.Errorf("%w: your operators have named no suggestion or partner that you have not used", ErrNoSuggestion)
@@ -200,10 +173,10 @@ func (c *Client) SuggestRelay(ctx context.Context) (string, error) {
 		return "", err
 	}
 	// Move keeps an address that is already on the relay.
-	var suggestions []ListedRelay
+	var suggestions []types.ListedRelay
 	for _, domain := range survey.suggested {
 		if !containsRelay(suggestions, domain) && !survey.State.HasLeft(domain) {
-			suggestions = append(suggestions, ListedRelay{Domain: domain, Source: RelaySourceSuggestion})
+			suggestions = append(suggestions, types.ListedRelay{Domain: domain, Source: types.RelaySourceSuggestion})
 		}
 	}
 	targets, err := c.orderTargets(ctx, survey, suggestions)
@@ -214,13 +187,13 @@ func (c *Client) SuggestRelay(ctx context.Context) (string, error) {
 }
 
 // ReplaceAddresses is the method of package client.
-func (c *Client) ReplaceAddresses(ctx context.Context, relay string, options move.Options) (move.ChangeResult, error) {
+func (c *Client) ReplaceAddresses(ctx context.Context, relay string, options types.MoveOptions) (types.ChangeResult, error) {
 	return c.changeAfterSurvey(ctx, func(ctx context.Context, survey *relaySurvey) (*move.SavedChange, error) {
 		left, addresses := survey.listFailing(), survey.State.ListAddresses()
 		switch hasMoved := len(survey.ListMailboxes()) > len(addresses); {
 		case left != nil:
 		case hasMoved && relay == "":
-			return c.Moves.LeaveRelays(ctx, nil, "", move.Options{})
+			return c.Moves.LeaveRelays(ctx, nil, "", types.MoveOptions{})
 		case len(survey.current) > 1:
 			return nil, fmt.Errorf("none of your %d relays is closing or unreachable; 'vostok move RELAY' replaces all addresses", len(survey.current))
 		default:
@@ -231,7 +204,7 @@ func (c *Client) ReplaceAddresses(ctx context.Context, relay string, options mov
 			return save(relay)
 		}
 		saved, err := c.tryTargets(ctx, survey, save)
-		kept := slices.IndexFunc(survey.current, func(own ListedRelay) bool {
+		kept := slices.IndexFunc(survey.current, func(own types.ListedRelay) bool {
 			return slices.Contains(survey.suggested, own.Domain) && !slices.Contains(left, own.Domain)
 		})
 		if errors.Is(err, ErrNoSuggestion) && kept >= 0 {
@@ -242,7 +215,7 @@ func (c *Client) ReplaceAddresses(ctx context.Context, relay string, options mov
 }
 
 // AddSuggestedAddress is the method of package client.
-func (c *Client) AddSuggestedAddress(ctx context.Context) (move.ChangeResult, error) {
+func (c *Client) AddSuggestedAddress(ctx context.Context) (types.ChangeResult, error) {
 	return c.changeAfterSurvey(ctx, func(ctx context.Context, survey *relaySurvey) (*move.SavedChange, error) {
 		if err := survey.State.CheckEdit(1, nil); err != nil {
 			return nil, err
@@ -252,7 +225,7 @@ func (c *Client) AddSuggestedAddress(ctx context.Context) (move.ChangeResult, er
 }
 
 // changeAfterSurvey is changeList with a survey of the relays that the newest account record names.
-func (c *Client) changeAfterSurvey(ctx context.Context, save func(context.Context, *relaySurvey) (*move.SavedChange, error)) (move.ChangeResult, error) {
+func (c *Client) changeAfterSurvey(ctx context.Context, save func(context.Context, *relaySurvey) (*move.SavedChange, error)) (types.ChangeResult, error) {
 	return c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) {
 		if err := c.Devices.CheckDeviceLinked(ctx); err != nil {
 			return nil, err
@@ -266,7 +239,7 @@ func (c *Client) changeAfterSurvey(ctx context.Context, save func(context.Contex
 }
 
 // describeRelays asks each of relays, completes it, and returns the answers.
-func (c *Client) describeRelays(ctx context.Context, relays []ListedRelay) []infoAnswer {
+func (c *Client) describeRelays(ctx context.Context, relays []types.ListedRelay) []infoAnswer {
 	domains := make([]string, len(relays))
 	for index, relay := range relays {
 		domains[index] = relay.Domain

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/move"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -61,7 +61,7 @@ func TestBareMoveTriesEverySuggestionAndThenThePartners(t *testing.T) {
 				refuser.next = next
 				return refuser
 			}
-			result, err := alice.adoptClient(Open(alice.directory, options)).ReplaceAddresses(t.Context(), "", move.Options{})
+			result, err := alice.adoptClient(Open(alice.directory, options)).ReplaceAddresses(t.Context(), "", types.MoveOptions{})
 			tried := append(refuser.refusedDomains, listDomains(result.Addresses)...)
 			slices.Sort(tried[:min(len(tried), 2)])
 			expected := []string{"relay2.test", "relay3.test", "relay4.test"}[:min(refusalCount+1, 3)]
@@ -77,7 +77,7 @@ func TestBareMoveReplacesADeadAddressWithARememberedPartner(t *testing.T) {
 	relays, alice := startWithPartners(t, 3, "relay2.test", "relay3.test")
 	added, err := alice.AddSuggestedAddress(t.Context())
 	requireNoError(t, err)
-	if result, err := alice.ReplaceAddresses(t.Context(), "", move.Options{}); err == nil {
+	if result, err := alice.ReplaceAddresses(t.Context(), "", types.MoveOptions{}); err == nil {
 		t.Fatalf("ReplaceAddresses = %+v with two working relays, expected an error", result)
 	}
 	relays.Stop(0)
@@ -87,7 +87,7 @@ func TestBareMoveReplacesADeadAddressWithARememberedPartner(t *testing.T) {
 	if advice, err := alice.DescribeUnreachableRelay(); err != nil || !strings.Contains(advice, "relay1.test") || !strings.Contains(advice, "'vostok move'") {
 		t.Errorf("DescribeUnreachableRelay = %q, %v; expected the advice to leave relay1.test", advice, err)
 	}
-	result, err := alice.ReplaceAddresses(t.Context(), "", move.Options{})
+	result, err := alice.ReplaceAddresses(t.Context(), "", types.MoveOptions{})
 	if domains := slices.Sorted(slices.Values(listDomains(result.Addresses))); err != nil || !slices.Contains(result.Addresses, added.Address) ||
 		!slices.Equal(domains, []string{"relay2.test", "relay3.test"}) {
 		t.Errorf("ReplaceAddresses = %+v, %v; expected %s and an address on the other partner", result, err, added.Address)
@@ -99,7 +99,7 @@ func TestNoRelayIsSelectedFromThePublicListOrAfterItWasLeft(t *testing.T) {
 	relays, alice := startWithPartners(t, 3)
 	alice.moveTo(1)
 	announceClosing(t, relays, 1, "relay1.test")
-	_, moveErr := alice.ReplaceAddresses(t.Context(), "", move.Options{})
+	_, moveErr := alice.ReplaceAddresses(t.Context(), "", types.MoveOptions{})
 	_, addErr := alice.AddSuggestedAddress(t.Context())
 	_, suggestErr := alice.SuggestRelay(t.Context())
 	for _, err := range []error{moveErr, addErr, suggestErr} {
@@ -107,7 +107,7 @@ func TestNoRelayIsSelectedFromThePublicListOrAfterItWasLeft(t *testing.T) {
 			t.Errorf("error is %v, expected ErrNoSuggestion", err)
 		}
 	}
-	result, err := alice.ReplaceAddresses(t.Context(), "https://RELAY3.test/", move.Options{})
+	result, err := alice.ReplaceAddresses(t.Context(), "https://RELAY3.test/", types.MoveOptions{})
 	if err != nil || !slices.Equal(listDomains(result.Addresses), []string{"relay3.test"}) {
 		t.Errorf("ReplaceAddresses = %+v, %v; expected an address on the named relay", result, err)
 	}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 )
 
 // Bob's first relay is down during the removal, so the copy later reads an outdated account record there.
@@ -16,7 +16,7 @@ func TestRemovedCopyDeletesNoMailOfTheOriginal(t *testing.T) {
 	requireNoError(t, err)
 	deliver := func(text string) {
 		lastUID := relays.GetLastCursor(oldLogin).UID
-		sender.sendText(bob, text, chat.MessageStateSubmitted)
+		sender.sendText(bob, text, types.MessageStateSubmitted)
 		relays.WaitUntil("the mailbox has the message", func() bool { return relays.GetLastCursor(oldLogin).UID > lastUID })
 	}
 	deliver("1")

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/devices"
 )
 
@@ -18,7 +18,7 @@ func TestRemovedDeviceNeitherJoinsNorFetches(t *testing.T) {
 		t.Errorf("Join returned %v, expected ErrDeviceRemoved", err)
 	}
 	bob.importDevice(laptop)
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	bob.relays.WaitUntilSettled()
 	if err := phone.Sync(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
 		t.Errorf("Sync returned %v, expected ErrDeviceRemoved", err)

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/relay"
 )
 
@@ -14,10 +14,10 @@ func TestBlockClearsAFailureThatASiblingHasRepaired(t *testing.T) {
 	request := relay.AccountRequest{Action: relay.AccountBan, Address: bob.getFirstLogin().Address.String()}
 	_, err := relays.Server(1).ManageAccount(t.Context(), request)
 	requireNoError(t, err)
-	laptop.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	laptop.sendDraft(types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	relays.WaitUntil("the refusal", func() bool {
 		syncInTurn(laptop, phone)
-		return len(listEvents[chat.MessageFailed](laptop)) > 0 && len(listEvents[chat.MessageFailed](phone)) > 0
+		return len(listEvents[types.MessageFailed](laptop)) > 0 && len(listEvents[types.MessageFailed](phone)) > 0
 	})
 	request.Action = relay.AccountResume
 	_, err = relays.Server(1).ManageAccount(t.Context(), request)
@@ -26,9 +26,9 @@ func TestBlockClearsAFailureThatASiblingHasRepaired(t *testing.T) {
 	bob.syncUntilInbox([]*testDevice{phone}, "1")
 	requireNoError(t, laptop.Block(bob.Fingerprint()))
 	syncInTurn(laptop, phone, laptop)
-	messages, err := laptop.ListMessages(chat.MessageQuery{Contact: bob.Fingerprint()})
+	messages, err := laptop.ListMessages(types.MessageQuery{Contact: bob.Fingerprint()})
 	requireNoError(t, err)
-	if messages[0].State != chat.MessageStateSubmitted {
+	if messages[0].State != types.MessageStateSubmitted {
 		t.Errorf("the delivered message is %s", messages[0].State)
 	}
 }

@@ -11,8 +11,8 @@ import (
 
 	"github.com/emersion/go-smtp"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay/relaytest"
@@ -86,7 +86,7 @@ func (r replacement) isChatRepeated(t *testing.T) bool {
 	if r.returnsOnSibling {
 		returning = alice.linkSibling()
 	}
-	alice.sendText(bob, "confirmed", chat.MessageStateSubmitted)
+	alice.sendText(bob, "confirmed", types.MessageStateSubmitted)
 	syncInTurn(alice, returning)
 	relays.Clock().Jump(time.Hour)
 	syncInTurn(alice, returning)
@@ -102,7 +102,7 @@ func (r replacement) isChatRepeated(t *testing.T) bool {
 	returning.importDevice(bob)
 	returning.syncWhileReplaced()
 	// A repeat precedes this message in the queue.
-	returning.sendText(bob, "later", chat.MessageStateSubmitted)
+	returning.sendText(bob, "later", types.MessageStateSubmitted)
 	relays.WaitUntil("the later message has arrived", func() bool {
 		syncDevices(bob)
 		return slices.Contains(bob.listInbox(), "later")
@@ -139,7 +139,7 @@ func TestServerThatAcceptsAllMailHidesNoMove(t *testing.T) {
 	relays := startRelaysWithForeignServer(t, foreignSession{acceptsAll: true})
 	alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
 	alice.importDevice(bob)
-	alice.sendText(bob, "confirmed", chat.MessageStateSubmitted)
+	alice.sendText(bob, "confirmed", types.MessageStateSubmitted)
 	syncInTurn(alice)
 	relays.Stop(0)
 	bob.moveTo(1)
@@ -155,15 +155,15 @@ func TestAnotherServerFailsNoMessageThatWasRead(t *testing.T) {
 	relays := startRelaysWithForeignServer(t, foreignSession{})
 	alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
 	alice.importDevice(bob)
-	alice.sendText(bob, "read", chat.MessageStateSubmitted)
+	alice.sendText(bob, "read", types.MessageStateSubmitted)
 	syncInTurn(alice)
 	bob.syncAndExpectInbox("read")
 	relays.Stop(0)
 	alice.moveTo(2)
 	alice.syncWhileReplaced()
-	messages, err := alice.ListMessages(chat.MessageQuery{})
+	messages, err := alice.ListMessages(types.MessageQuery{})
 	requireNoError(t, err)
-	if messages[0].State != chat.MessageStateSubmitted {
+	if messages[0].State != types.MessageStateSubmitted {
 		t.Errorf("the message is %s", messages[0].State)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/chat"
@@ -21,13 +22,13 @@ func TestRestoredDeviceKeepsTheMailOfAContactWhoWasUnblockedSince(t *testing.T) 
 	requireNoError(t, laptop.Block(bob.Fingerprint()))
 	backup := laptop.writeBackup()
 	requireNoError(t, errors.Join(laptop.Unblock(bob.Fingerprint()), laptop.PublishContactChanges(t.Context())))
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	laptop.restoreFrom(backup, false).syncAndExpectInbox("1")
 }
 
 func TestHistoryBringsTheTimerOfADeletedContact(t *testing.T) {
 	_, laptop, bob := startChat(t, 2)
-	backup, target := laptop.writeBackup(), chat.Chat{Contact: bob.Fingerprint()}
+	backup, target := laptop.writeBackup(), types.Chat{Contact: bob.Fingerprint()}
 	requireNoError(t, errors.Join(laptop.SetTimer(t.Context(), target, time.Hour), laptop.DeleteContact(target.Contact)))
 	phone := laptop.restoreFrom(backup, true)
 	runComparison(phone, laptop)
@@ -58,7 +59,7 @@ func TestMessageReplacesADiscardFromHistoryAfterAnUnblock(t *testing.T) {
 	tablet, backup := laptop.linkSibling(), laptop.writeBackup()
 	requireNoError(t, laptop.Block(bob.Fingerprint()))
 	laptop.relays.Clock().Jump(time.Second)
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	syncInTurn(tablet)
 	syncInTurn(laptop, tablet)
 	phone := laptop.restoreFrom(backup, true)

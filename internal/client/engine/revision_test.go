@@ -8,7 +8,7 @@ import (
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -17,10 +17,10 @@ import (
 // compareSiblings runs a whole comparison, and returns the number of mails that first has fetched.
 func compareSiblings(first, second *testDevice) int {
 	first.t.Helper()
-	previousCount := len(listEvents[profile.MessageFetched](first))
+	previousCount := len(listEvents[types.MessageFetched](first))
 	requireNoError(first.t, first.Store.Update(first.t.Context(), first.Siblings.RequestComparison))
 	exchangeMail(first, second)
-	return len(listEvents[profile.MessageFetched](first)) - previousCount
+	return len(listEvents[types.MessageFetched](first)) - previousCount
 }
 
 func expectConvergence(first, second *testDevice) {
@@ -43,7 +43,7 @@ func TestLateSiblingGetsARevocationAndAnExpiredEdit(t *testing.T) {
 	syncInTurn(laptop)
 	linkFile := laptop.exportLinkFile()
 	tablet := laptop.importLinkFile(linkFile, "tablet")
-	requireNoError(t, errors.Join(err, bob.SetTimer(t.Context(), chat.Chat{Contact: laptop.Fingerprint()}, time.Hour),
+	requireNoError(t, errors.Join(err, bob.SetTimer(t.Context(), types.Chat{Contact: laptop.Fingerprint()}, time.Hour),
 		bob.EditMessage(t.Context(), message.ID, "9"), carol.Revoke(packet.KeyCompromised, "", nil)))
 	importCarol()
 	exchangeMail(laptop, tablet)
@@ -76,7 +76,7 @@ func TestDiscardedMessageDoesNotReturnThroughASibling(t *testing.T) {
 	laptop.importDevice(bob)
 	phone := laptop.linkSibling()
 	requireNoError(t, laptop.Block(bob.Fingerprint()))
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	syncInTurn(phone, laptop)
 	expectConvergence(laptop, phone)
 	laptop.expectTexts()
@@ -105,7 +105,7 @@ func TestUpgradeConvertsAReactionThatWasStoredAsText(t *testing.T) {
 			phone, now := laptop.linkSibling(), laptop.Clock.Now()
 			for device, kind := range map[*testDevice]store.MessageKind{laptop: store.KindReaction, phone: store.KindShown} {
 				requireNoError(t, device.Store.Update(t.Context(), func(tx *store.Tx) error {
-					_, _, err := tx.InsertMessage(store.Message{Kind: kind, Contact: bob.Fingerprint(), MessageID: "1@localhost", State: store.MessageReceived, SentAt: now, StoredAt: now, Text: "a"})
+					_, _, err := tx.InsertMessage(store.Message{Kind: kind, Contact: bob.Fingerprint(), MessageID: "1@localhost", State: types.MessageStateReceived, SentAt: now, StoredAt: now, Text: "a"})
 					return errors.Join(err, profile.SaveJSONState(tx, store.InventoryRequestStateName, device == phone))
 				}))
 			}

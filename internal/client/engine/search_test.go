@@ -3,7 +3,7 @@ package engine
 import (
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 )
@@ -15,7 +15,7 @@ func TestSearchFoldsAFinalSigma(t *testing.T) {
 		d.receiveMail(d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: text}))
 	}
 	for _, text := range texts {
-		if matches, err := d.ListMessages(chat.MessageQuery{Search: text}); err != nil || len(matches) != 2 {
+		if matches, err := d.ListMessages(types.MessageQuery{Search: text}); err != nil || len(matches) != 2 {
 			t.Errorf("%s has %d matches, expected 2; error %v", text, len(matches), err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/relay"
@@ -15,7 +16,7 @@ import (
 )
 
 // createOnFirstRelay returns a new device, and the domains of its addresses.
-func createOnFirstRelay(ctx context.Context, t *testing.T, relays *relaytest.Network, options profile.Options) (*Client, []string) {
+func createOnFirstRelay(ctx context.Context, t *testing.T, relays *relaytest.Network, options types.Options) (*Client, []string) {
 	t.Helper()
 	options.Network = relays.Network()
 	device, err := Create(ctx, t.TempDir(), relays.Domain(0), options)
@@ -32,7 +33,7 @@ func TestCreateAddsAnAddressOnThePartnerThatAccepts(t *testing.T) {
 	relays.Stop(1)
 	_, err := relays.Server(2).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: relays.Clock().Now().AddDate(0, 2, 0)})
 	requireNoError(t, err)
-	device, domains := createOnFirstRelay(t.Context(), t, relays, profile.Options{})
+	device, domains := createOnFirstRelay(t.Context(), t, relays, types.Options{})
 	if expected := []string{"relay1.test", "relay4.test"}; !slices.Equal(domains, expected) {
 		t.Fatalf("addresses are on %q, expected %q", domains, expected)
 	}
@@ -50,7 +51,7 @@ func TestCreateAddsAnAddressOnThePartnerThatAccepts(t *testing.T) {
 func TestProfileWithASingleAddressGetsOnlyAHint(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 3, relaytest.Options{HasPartners: true})
-	device, _ := createOnFirstRelay(t.Context(), t, relays, profile.Options{SingleAddress: true})
+	device, _ := createOnFirstRelay(t.Context(), t, relays, types.Options{SingleAddress: true})
 	requireNoError(t, device.Sync(t.Context()))
 	status, err := device.GetStatus(t.Context())
 	if err != nil || len(status.Addresses) != 1 || !slices.Equal(status.SecondAddressRelays, []string{"relay2.test", "relay3.test"}) {
@@ -63,7 +64,7 @@ func TestCreateKeepsTheFirstAddressIfItIsInterruptedWhileAPartnerHangs(t *testin
 	relays := relaytest.Start(t, 2, relaytest.Options{HasPartners: true})
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	device, domains := createOnFirstRelay(ctx, t, relays, profile.Options{WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
+	device, domains := createOnFirstRelay(ctx, t, relays, types.Options{WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
 		return transportFunc(func(request *http.Request) (*http.Response, error) {
 			if request.URL.Host == "relay2.test" && ctx.Err() == nil {
 				cancel()
@@ -90,7 +91,7 @@ func TestCreateStoresTheProfileBeforeItAsksAPartner(t *testing.T) {
 			relays, directory := relaytest.Start(t, 2, relaytest.Options{HasPartners: true}), t.TempDir()
 			var earlyVersion uint32
 			useProfile := sync.OnceValue(func() error {
-				other, err := Open(directory, profile.Options{Network: relays.Network()})
+				other, err := Open(directory, types.Options{Network: relays.Network()})
 				if err != nil {
 					return err
 				}
@@ -102,7 +103,7 @@ func TestCreateStoresTheProfileBeforeItAsksAPartner(t *testing.T) {
 				}
 				return errors.Join(err, other.Close())
 			})
-			device, err := Create(t.Context(), directory, relays.Domain(0), profile.Options{Network: relays.Network(), WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
+			device, err := Create(t.Context(), directory, relays.Domain(0), types.Options{Network: relays.Network(), WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
 				return transportFunc(func(request *http.Request) (*http.Response, error) {
 					if request.URL.Host == "relay2.test" {
 						_ = useProfile() // The test reads the result after Create.

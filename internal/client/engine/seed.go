@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/profile"
@@ -49,7 +50,7 @@ type SeedContact struct {
 // and without using the network. The simulator builds its starting population
 // with it; other programs use Create. The device links itself to its mailboxes
 // at the first Sync or Run.
-func Seed(directory string, content SeedProfile, options profile.Options) (*Client, error) {
+func Seed(directory string, content SeedProfile, options types.Options) (*Client, error) {
 	if content.Identity == nil || len(content.Credentials) == 0 {
 		return nil, errors.New("seed profile: Identity and Credentials are required")
 	}

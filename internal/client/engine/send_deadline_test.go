@@ -11,8 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/move"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
@@ -24,10 +23,10 @@ import (
 func sendWithoutKey(t *testing.T) (laptop, erin *testDevice) {
 	group, alice, bob, _ := startGroup(t)
 	laptop, erin = bob.linkSibling(), createTestDevice(t, alice.relays, 2)
-	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour))
+	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour))
 	syncInTurn(laptop, bob)
 	bob.addMemberWithoutKey(group.ID, erin)
-	bob.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+	bob.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	alice.relays.WaitUntilSettled()
 	return laptop, erin
 }
@@ -63,9 +62,9 @@ func TestLateSiblingSendsNoExpiredMessage(t *testing.T) {
 func TestLateSiblingRepeatsNoExpiredMessage(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	laptop := alice.linkSibling()
-	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(laptop, alice, bob)
-	alice.sendText(bob, "2", chat.MessageStateSubmitted)
+	alice.sendText(bob, "2", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	relays.Stop(1)
 	relays.Clock().Jump(3 * time.Hour)
@@ -75,7 +74,7 @@ func TestLateSiblingRepeatsNoExpiredMessage(t *testing.T) {
 		syncDevices(laptop, laptop)
 		relays.Clock().Jump(11 * time.Minute)
 	}
-	laptop.sendText(bob, "3", chat.MessageStateSubmitted)
+	laptop.sendText(bob, "3", types.MessageStateSubmitted)
 	bob.syncUntilStored("3")
 	if slices.Contains(bob.listInbox(), "2") {
 		t.Error("the sibling has repeated the message hours after its expiry")
@@ -118,11 +117,11 @@ func TestFastSiblingResendsUntilTheRelaysDeadline(t *testing.T) {
 				alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 1)
 				alice.importDevice(bob)
 				laptop := alice.linkSibling()
-				requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+				requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 				syncInTurn(laptop, alice, bob)
 				requireNoError(t, bob.DeleteContact(alice.Fingerprint())) // Alice gets no update.
 				former := bob.getFirstLogin().Address
-				_, err := bob.Move(t.Context(), relays.Domain(2), move.Options{Now: true, RetireLocator: true})
+				_, err := bob.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, RetireLocator: true})
 				requireNoError(t, err)
 				_, err = relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountDelete, Address: former.String()})
 				requireNoError(t, err)
@@ -134,7 +133,7 @@ func TestFastSiblingResendsUntilTheRelaysDeadline(t *testing.T) {
 				syncDevices(laptop)
 				laptop.importDevice(bob)
 				syncDevices(laptop, laptop)
-				laptop.sendText(bob, "3", chat.MessageStateSubmitted)
+				laptop.sendText(bob, "3", types.MessageStateSubmitted)
 				bob.syncUntilStored("3")
 				if actual := slices.Contains(bob.listInbox(), "2"); actual != expected {
 					t.Errorf("the sibling has resent the message: %t, expected %t", actual, expected)

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -63,7 +63,7 @@ func TestAdditionGivesAnotherProgramOnlyASharedAddress(t *testing.T) {
 				requireNoError(t, err)
 				bob.syncUntilStored("delayed")
 			default:
-				alice.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+				alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 				bob.syncUntilStored("2")
 			}
 			switch trigger {
@@ -71,7 +71,7 @@ func TestAdditionGivesAnotherProgramOnlyASharedAddress(t *testing.T) {
 				newcomer = dave.Fingerprint()
 			case "mover has blocked a member since":
 				requireNoError(t, alice.Block(carol.Fingerprint()))
-				alice.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
+				alice.sendDraft(types.Draft{Group: group.ID, Text: "3"})
 				bob.syncUntilStored("3")
 			case "mover has retired again":
 				alice.retireLocator(2)
@@ -81,7 +81,7 @@ func TestAdditionGivesAnotherProgramOnlyASharedAddress(t *testing.T) {
 			if actual := bob.revealsAddress(group.ID, alice); actual != expected {
 				t.Errorf("the addition has the address: %t, expected %t", actual, expected)
 			}
-			if bob.sendDraft(chat.Draft{Group: group.ID, Text: "4"}); bob.revealsAddress(group.ID, alice) {
+			if bob.sendDraft(types.Draft{Group: group.ID, Text: "4"}); bob.revealsAddress(group.ID, alice) {
 				t.Error("a later message has the address")
 			}
 		})
@@ -96,11 +96,11 @@ func TestContactWhoAddsAMoverGivesTheirAddressOnlyToAnotherProgram(t *testing.T)
 	bob.importDevice(carol)
 	for member, expected := range map[profile.Fingerprint]bool{bob.importOtherProgram("erin@relay2.test"): true, carol.Fingerprint(): false} {
 		created := bob.requireGroup(bob.CreateGroup("a", alice.Fingerprint(), member))
-		bob.sendDraft(chat.Draft{Group: created.ID, Text: "1"})
+		bob.sendDraft(types.Draft{Group: created.ID, Text: "1"})
 		extended := bob.requireGroup(bob.CreateGroup("b", member))
-		bob.sendDraft(chat.Draft{Group: extended.ID, Text: "1"})
+		bob.sendDraft(types.Draft{Group: extended.ID, Text: "1"})
 		bob.requireGroup(bob.AddGroupMember(t.Context(), extended.ID, alice.Fingerprint()))
-		for _, group := range []chat.Group{created, extended} {
+		for _, group := range []types.Group{created, extended} {
 			if actual := bob.revealsAddress(group.ID, alice); actual != expected {
 				t.Errorf("group %q has the address: %t, expected %t", group.Name, actual, expected)
 			}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
@@ -22,27 +22,11 @@ const (
 	noticeRecoveryStateName = "notice_recovery"
 )
 
-// ShutdownNotice says that one of the user's relays is going to close.
-type ShutdownNotice struct {
-	Relay string    `json:"relay"`
-	Date  time.Time `json:"date"`
-	// SuggestedRelays omits the relays that the user has left.
-	SuggestedRelays []string `json:"suggested_relays,omitempty"`
-	// Message is the operator's own text. It is untrusted, and can have several lines.
-	Message string `json:"message,omitempty"`
-}
-
 // omitLeftRelays converts a stored notice, which has all suggestions, to the one that the user sees.
-func omitLeftRelays(stored ShutdownNotice, state *account.State) ShutdownNotice {
+func omitLeftRelays(stored types.ShutdownNotice, state *account.State) types.ShutdownNotice {
 	stored.SuggestedRelays = slices.DeleteFunc(slices.Clone(stored.SuggestedRelays), state.HasLeft)
 	return stored
 }
-
-// ShutdownAnnounced is the event for a notice from the relay of a current address.
-type ShutdownAnnounced struct{ Notice ShutdownNotice }
-
-// IsEvent marks the type as an Event.
-func (ShutdownAnnounced) IsEvent() {}
 
 // applyNotice stores the effect of a cleartext mail if it is a shutdown notice
 // or its withdrawal. Notices that a full mailbox has deferred arrive in any order, so
@@ -66,20 +50,23 @@ func (c *Client) applyNotice(tx *store.Tx, mailbox profile.Address, raw []byte) 
 
 // saveNotice replaces the notice of the relay of mailbox. Nil withdraws it.
 func (c *Client) saveNotice(tx *store.Tx, mailbox profile.Address, shutdown *api.ShutdownNotice) error {
-	notices, err := profile.LoadJSONState[[]ShutdownNotice](tx, noticesStateName)
+	notices, err := profile.LoadJSONState[[]types.ShutdownNotice](tx, noticesStateName)
 	if err != nil {
 		return err
 	}
-	notices = slices.DeleteFunc(notices, func(stored ShutdownNotice) bool { return stored.Relay == mailbox.Domain() })
+	notices = slices.DeleteFunc(notices, func(stored types.ShutdownNotice) bool { return stored.Relay == mailbox.Domain() })
 	if shutdown != nil {
-		added := ShutdownNotice{mailbox.Domain(), shutdown.Date, automove.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions), readMessage(shutdown)}
+		added := types.ShutdownNotice{
+			Relay: mailbox.Domain(), Date: shutdown.Date, Message: readMessage(shutdown),
+			SuggestedRelays: automove.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions),
+		}
 		notices = append(notices, added)
 		a, err := records.LoadAccount(tx)
 		if err != nil {
 			return err
 		}
 		if slices.Contains(a.State.ListAddresses(), mailbox) {
-			c.EmitOnCommit(tx, ShutdownAnnounced{omitLeftRelays(added, a.State)})
+			c.EmitOnCommit(tx, types.ShutdownAnnounced{Notice: omitLeftRelays(added, a.State)})
 			tx.NotifyWatcher() // The fetched index of a closing relay is copied more often.
 		}
 	}
@@ -152,8 +139,8 @@ func (c *Client) readRelayInfo(ctx context.Context, mailbox profile.Address) (fa
 
 // correctNotice is saveNotice, except that a notice that is already stored causes no second event.
 func (c *Client) correctNotice(tx *store.Tx, mailbox profile.Address, shutdown *api.ShutdownNotice) error {
-	notices, err := profile.LoadJSONState[[]ShutdownNotice](tx, noticesStateName)
-	if err != nil || shutdown != nil && slices.ContainsFunc(notices, func(stored ShutdownNotice) bool {
+	notices, err := profile.LoadJSONState[[]types.ShutdownNotice](tx, noticesStateName)
+	if err != nil || shutdown != nil && slices.ContainsFunc(notices, func(stored types.ShutdownNotice) bool {
 		return stored.Relay == mailbox.Domain() && stored.Date.Unix() == shutdown.Date.Unix() && stored.Message == readMessage(shutdown) &&
 			slices.Equal(stored.SuggestedRelays, automove.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions))
 	}) {
@@ -164,9 +151,9 @@ func (c *Client) correctNotice(tx *store.Tx, mailbox profile.Address, shutdown *
 
 // ListShutdownNotices returns the notices that this device has fetched from the
 // relays of the current addresses. It does not use the network.
-func (c *Client) ListShutdownNotices() ([]ShutdownNotice, error) {
-	return profile.Read(c.Profile, func(tx *store.Tx) ([]ShutdownNotice, error) {
-		notices, err := profile.LoadJSONState[[]ShutdownNotice](tx, noticesStateName)
+func (c *Client) ListShutdownNotices() ([]types.ShutdownNotice, error) {
+	return profile.Read(c.Profile, func(tx *store.Tx) ([]types.ShutdownNotice, error) {
+		notices, err := profile.LoadJSONState[[]types.ShutdownNotice](tx, noticesStateName)
 		if err != nil || len(notices) == 0 {
 			return nil, err
 		}
@@ -178,7 +165,7 @@ func (c *Client) ListShutdownNotices() ([]ShutdownNotice, error) {
 			notices[index] = omitLeftRelays(stored, a.State)
 		}
 		domains := listDomains(a.State.ListAddresses())
-		return slices.DeleteFunc(notices, func(stored ShutdownNotice) bool { return !slices.Contains(domains, stored.Relay) }), nil
+		return slices.DeleteFunc(notices, func(stored types.ShutdownNotice) bool { return !slices.Contains(domains, stored.Relay) }), nil
 	})
 }
 
@@ -191,13 +178,13 @@ func listDomains(addresses []profile.Address) (domains []string) {
 
 // adoptSiblingMove reports whether the account record has a newer relay list than status. It reads
 // the record only if status advises a move, which must not override that of another device.
-func (c *Client) adoptSiblingMove(ctx context.Context, status Status) bool {
+func (c *Client) adoptSiblingMove(ctx context.Context, status types.Status) bool {
 	isRunning := false
 	c.followers.Range(func(_, _ any) bool {
 		isRunning = true // Run watches the record.
 		return false
 	})
-	advisesMove := len(status.Shutdowns) > 0 || slices.ContainsFunc(status.Relays, func(relay RelayStatus) bool { return relay.Problem != "" })
+	advisesMove := len(status.Shutdowns) > 0 || slices.ContainsFunc(status.Relays, func(relay types.RelayStatus) bool { return relay.Problem != "" })
 	if !advisesMove || isRunning {
 		return false
 	}
@@ -216,7 +203,7 @@ func (c *Client) confirmSiblingRequests(ctx context.Context, stage announce.Stag
 		return
 	}
 	a, err := c.Records.ReadAccount()
-	if err != nil || describeWorkOnDevice(a, records.ChangeState(stage)) == "" {
+	if err != nil || describeWorkOnDevice(a, types.ChangeState(stage)) == "" {
 		return
 	}
 	if linked := a.State.ListLinkedDevices(); len(linked) < 2 || !slices.Contains(linked, c.GetDeviceID()) {

@@ -4,8 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/client/types"
 )
 
 func TestRunFinishesASlowFetchBeforeItSubmits(t *testing.T) {
@@ -13,15 +12,15 @@ func TestRunFinishesASlowFetchBeforeItSubmits(t *testing.T) {
 	isDownloaded := make(chan struct{})
 	options := bob.buildOptions()
 	recordEvent := options.OnEvent
-	options.OnEvent = func(event profile.Event) {
-		if _, isDownload := event.(profile.MessageDownloaded); isDownload {
+	options.OnEvent = func(event types.Event) {
+		if _, isDownload := event.(types.MessageDownloaded); isDownload {
 			close(isDownloaded)
 			time.Sleep(sendRefreshTimeout + time.Second)
 		}
 		recordEvent(event)
 	}
 	bob.adoptClient(Open(bob.directory, options)).startRun()
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	<-isDownloaded
 	requireNoError(t, bob.readBeforeSending(t.Context()))
 	bob.expectTexts("1")

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -45,7 +45,7 @@ func TestSiblingRepeatsChatThatWentOverSMTPOnlyAfterARollback(t *testing.T) {
 			syncDevices(bob)
 			isBlocked.Store(true)
 			rollBack := snapshotRelayDisk(t, relays, 0)
-			alice.sendText(bob, "1", chat.MessageStateSubmitted)
+			alice.sendText(bob, "1", types.MessageStateSubmitted)
 			relays.WaitUntil("the message has arrived over SMTP", func() bool {
 				relays.Clock().Jump(10 * time.Second)
 				count, err := relaytest.CountMail(t.Context(), relays.Network(), bob.getFirstLogin())
@@ -65,9 +65,9 @@ func TestSiblingRepeatsChatThatWentOverSMTPOnlyAfterARollback(t *testing.T) {
 				report, err := relays.API().QueryDeliveries(t.Context(), observer, api.DeliveryRequest{Domains: map[string]api.Epoch{domain: 0}})
 				return err == nil && report.Domains[domain].State == api.DomainUp
 			})
-			sibling.syncUntilDelivery(chat.DeliveryDelivered)
+			sibling.syncUntilDelivery(types.DeliveryDelivered)
 			bob.syncAndExpectInbox("1")
-			if count := len(listEvents[chat.MessageSubmitted](sibling)); count != expectedResendCount {
+			if count := len(listEvents[types.MessageSubmitted](sibling)); count != expectedResendCount {
 				t.Errorf("the sibling has made %d submissions, expected %d", count, expectedResendCount)
 			}
 		})

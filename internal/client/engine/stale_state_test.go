@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -19,19 +19,19 @@ import (
 
 func TestRestoredProfileAdoptsTheNewerTimer(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(bob)
 	backup := bob.writeBackup()
 	relays.Clock().Jump(time.Minute)
-	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, 0))
+	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, 0))
 	syncInTurn(bob)
 	restored := bob.restoreFrom(backup, false)
-	alice.sendText(restored, "1", chat.MessageStateSubmitted)
+	alice.sendText(restored, "1", types.MessageStateSubmitted)
 	syncInTurn(restored)
-	restored.sendText(alice, "2", chat.MessageStateSubmitted)
+	restored.sendText(alice, "2", types.MessageStateSubmitted)
 	syncInTurn(alice)
 	for device, contact := range map[*testDevice]*testDevice{alice: restored, restored: alice} {
-		if timer, err := device.GetTimer(chat.Chat{Contact: contact.Fingerprint()}); err != nil || timer != 0 {
+		if timer, err := device.GetTimer(types.Chat{Contact: contact.Fingerprint()}); err != nil || timer != 0 {
 			t.Errorf("GetTimer = %v, %v; expected 0", timer, err)
 		}
 	}
@@ -43,7 +43,7 @@ func TestMessageThatOvertakesAnUnblockReachesTheSibling(t *testing.T) {
 	requireNoError(t, phone.Block(bob.Fingerprint()))
 	laptop := phone.linkSibling()
 	requireNoError(t, phone.Unblock(bob.Fingerprint()))
-	bob.sendText(phone, "1", chat.MessageStateSubmitted)
+	bob.sendText(phone, "1", types.MessageStateSubmitted)
 	syncInTurn(phone, laptop)
 	requireNoError(t, phone.Store.Update(t.Context(), phone.Siblings.RequestComparison))
 	syncInTurn(phone, laptop, phone)
@@ -96,16 +96,16 @@ func TestStaleMessageFromAFastClockRevertsNoTimer(t *testing.T) {
 	fast := alice.openWithClockOffset(time.Minute).Chat
 	offline := alice.openOfflineChat().Hooks
 	fast.Hooks.Refresh, fast.Hooks.SubmitOutgoing = offline.Refresh, offline.SubmitOutgoing
-	requireNoError(t, fast.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	requireNoError(t, fast.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(alice, bob)
-	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Contact: alice.Fingerprint()}, 0))
+	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: alice.Fingerprint()}, 0))
 	_, err := fast.Send(t.Context(), bob.Fingerprint(), "1")
 	requireNoError(t, err)
 	alice.relays.WaitUntilSettled()
 	alice.relays.Clock().Jump(2 * time.Minute)
 	syncInTurn(alice, bob)
 	for device, contact := range map[*testDevice]*testDevice{alice: bob, bob: alice} {
-		if timer, err := device.GetTimer(chat.Chat{Contact: contact.Fingerprint()}); err != nil || timer != 0 {
+		if timer, err := device.GetTimer(types.Chat{Contact: contact.Fingerprint()}); err != nil || timer != 0 {
 			t.Errorf("GetTimer = %v, %v; expected 0", timer, err)
 		}
 	}
@@ -157,8 +157,8 @@ func TestRestoreKeepsNoLinkThatMayBeWithdrawn(t *testing.T) {
 
 func TestLinkedDeviceShowsAMessageThatWaitedPastItsTimer(t *testing.T) {
 	relays, bob, phone := startChat(t, 2)
-	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Contact: phone.Fingerprint()}, time.Hour))
-	bob.sendText(phone, "1", chat.MessageStateSubmitted)
+	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: phone.Fingerprint()}, time.Hour))
+	bob.sendText(phone, "1", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	relays.Clock().Jump(2 * time.Hour)
 	phone.linkSibling().syncAndExpectInbox("1", hourTimerText)
@@ -166,7 +166,7 @@ func TestLinkedDeviceShowsAMessageThatWaitedPastItsTimer(t *testing.T) {
 
 func TestRestoredProfileKeepsNoEditOfAnExpiredMessage(t *testing.T) {
 	relays, bob, laptop := startChat(t, 2)
-	target := chat.Chat{Contact: laptop.Fingerprint()}
+	target := types.Chat{Contact: laptop.Fingerprint()}
 	laptop.linkSibling() // It makes the relay keep what the laptop acknowledges.
 	backup := laptop.writeBackup()
 	requireNoError(t, bob.SetTimer(t.Context(), target, time.Hour))

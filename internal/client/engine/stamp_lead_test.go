@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 )
 
 func (d *testDevice) expectGroupHistory(groupID string, expected ...string) {
 	d.t.Helper()
-	messages, err := d.ListMessages(chat.MessageQuery{Group: groupID, SenderOrder: true})
+	messages, err := d.ListMessages(types.MessageQuery{Group: groupID, SenderOrder: true})
 	var actual []string
 	for _, message := range messages {
 		actual = append(actual, message.Text)
@@ -29,14 +29,14 @@ func TestMessageFollowsAnErasedOneFromAFastClock(t *testing.T) {
 			if isBlocked {
 				requireNoError(t, carol.Block(alice.Fingerprint()))
 			}
-			alice.openWithClockOffset(365 * 24 * time.Hour).submitWithoutLogin(chat.Draft{Group: group.ID, Text: "2"})
+			alice.openWithClockOffset(365 * 24 * time.Hour).submitWithoutLogin(types.Draft{Group: group.ID, Text: "2"})
 			if syncInTurn(bob, carol); !isBlocked {
-				messages, err := carol.ListMessages(chat.MessageQuery{Group: group.ID})
+				messages, err := carol.ListMessages(types.MessageQuery{Group: group.ID})
 				requireNoError(t, err)
 				_, err = carol.DeleteMessage(t.Context(), messages[1].ID)
 				requireNoError(t, err)
 			}
-			carol.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
+			carol.sendDraft(types.Draft{Group: group.ID, Text: "3"})
 			syncInTurn(bob)
 			bob.expectGroupHistory(group.ID, "1", "2", "3")
 		})
@@ -46,13 +46,13 @@ func TestMessageFollowsAnErasedOneFromAFastClock(t *testing.T) {
 // Carol writes a day after Bob's messages, without having read them.
 func TestTimeOrdersConcurrentMessagesAfterAFastClock(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
-	alice.openWithClockOffset(365 * 24 * time.Hour).submitWithoutLogin(chat.Draft{Group: group.ID, Text: "2"})
+	alice.openWithClockOffset(365 * 24 * time.Hour).submitWithoutLogin(types.Draft{Group: group.ID, Text: "2"})
 	syncInTurn(bob, carol)
-	bob.sendDraft(chat.Draft{Group: group.ID, Text: "3"})
-	bob.sendDraft(chat.Draft{Group: group.ID, Text: "4"})
+	bob.sendDraft(types.Draft{Group: group.ID, Text: "3"})
+	bob.sendDraft(types.Draft{Group: group.ID, Text: "4"})
 	alice.relays.WaitUntilSettled()
 	alice.relays.Clock().Jump(24 * time.Hour)
-	_, err := carol.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: "5"})
+	_, err := carol.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "5"})
 	requireNoError(t, err)
 	syncInTurn(carol, bob)
 	for _, reader := range []*testDevice{bob, carol} {
@@ -65,14 +65,14 @@ func TestUnreadMessagesFromAFastClockPrecedeALaterOne(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
 	alice = alice.openWithClockOffset(3 * time.Hour)
 	for _, text := range []string{"2", "3"} { // They precede the login, and "4" follows it.
-		_, err := alice.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: text})
+		_, err := alice.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: text})
 		requireNoError(t, err)
 	}
 	syncInTurn(alice)
-	alice.sendDraft(chat.Draft{Group: group.ID, Text: "4"})
+	alice.sendDraft(types.Draft{Group: group.ID, Text: "4"})
 	alice.relays.WaitUntilSettled()
 	alice.relays.Clock().Jump(time.Hour)
-	_, err := carol.QueueDraft(t.Context(), chat.Draft{Group: group.ID, Text: "5"})
+	_, err := carol.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "5"})
 	requireNoError(t, err)
 	syncInTurn(carol, bob, alice)
 	for _, reader := range []*testDevice{alice, bob, carol} {
@@ -81,7 +81,7 @@ func TestUnreadMessagesFromAFastClockPrecedeALaterOne(t *testing.T) {
 }
 
 // submitWithoutLogin sends a message that keeps the stamp of the device's clock, as through a stock relay.
-func (d *testDevice) submitWithoutLogin(draft chat.Draft) {
+func (d *testDevice) submitWithoutLogin(draft types.Draft) {
 	d.t.Helper()
 	_, err := d.QueueDraft(d.t.Context(), draft)
 	requireNoError(d.t, errors.Join(err, d.Outgoing.SubmitOutgoing(d.t.Context())))

@@ -19,9 +19,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
-	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/network"
@@ -121,7 +121,7 @@ func TestSignUpFollowsTheRulesOfAStockRelay(t *testing.T) {
 		t.Run(test.typed, func(t *testing.T) {
 			t.Parallel()
 			relays := startStockRelay(t, test.domain, test.signUpPath, test.isAllowed)
-			device, err := Create(t.Context(), t.TempDir(), test.typed, profile.Options{Network: relays})
+			device, err := Create(t.Context(), t.TempDir(), test.typed, types.Options{Network: relays})
 			if test.expectedError != "" {
 				if err == nil || !strings.Contains(err.Error(), test.expectedError) {
 					t.Fatalf("Create returned %v, expected an error with %q", err, test.expectedError)
@@ -147,12 +147,12 @@ func TestPasswordGoesOnlyToTheKeyThatASelfSignedRelayHadAtSignUp(t *testing.T) {
 	original := startStockRelay(t, domain, "/new", hasIssuedLengths)
 	other := startStockRelay(t, domain, "/new", func(_, _ string) bool { hasLoggedIn.Store(true); return true })
 	directory := t.TempDir()
-	device, err := Create(t.Context(), directory, domain, profile.Options{Network: original})
+	device, err := Create(t.Context(), directory, domain, types.Options{Network: original})
 	requireNoError(t, err)
 	mailboxes, err := profile.Read(device.Profile, (*store.Tx).ListMailboxes)
 	requireNoError(t, errors.Join(err, device.Close()))
 	logIn := func(relays *network.Network, trustedKey string) error {
-		device, err := Open(directory, profile.Options{Network: relays})
+		device, err := Open(directory, types.Options{Network: relays})
 		requireNoError(t, err)
 		defer func() { requireNoError(t, device.Close()) }()
 		if trustedKey != "" {
@@ -177,7 +177,7 @@ func TestPasswordGoesOnlyToTheKeyThatASelfSignedRelayHadAtSignUp(t *testing.T) {
 
 func TestLoginLinkOfAVostokRelayKeepsItsAddress(t *testing.T) {
 	_, alice, _ := startChat(t, 2)
-	result, err := alice.Move(t.Context(), "dclogin:chosen@relay2.test?p=Q7ZK2WMX4JTB6RVC3HNY5DPLGF&v=1", move.Options{})
+	result, err := alice.Move(t.Context(), "dclogin:chosen@relay2.test?p=Q7ZK2WMX4JTB6RVC3HNY5DPLGF&v=1", types.MoveOptions{})
 	if err != nil || result.Address != "chosen@relay2.test" {
 		t.Errorf("Move = %+v, %v; expected the address of the link", result, err)
 	}
@@ -188,7 +188,7 @@ func TestDevicesThatProposeOneLoginGetOneAddressFromAStockRelay(t *testing.T) {
 	relays, proposed := startStockRelay(t, "_stock.test", "/new", hasIssuedLengths), profile.GenerateCredentials("_stock.test")
 	var logins [2]api.Credentials
 	for index := range logins {
-		info, _, err := newClient(profile.Options{Network: relays}).Moves.CreateAddress(t.Context(), proposed, "")
+		info, _, err := newClient(types.Options{Network: relays}).Moves.CreateAddress(t.Context(), proposed, "")
 		requireNoError(t, err)
 		logins[index] = *info.Login
 	}

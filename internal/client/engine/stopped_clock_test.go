@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/knownissue"
 )
@@ -22,9 +22,9 @@ func (d *testDevice) openWithUptime(offset time.Duration, uptime clock.Uptime) *
 // syncs at uptime, when its clock and the relays' read 2 hours later.
 func queueAndAdvanceClock(t *testing.T, uptime clock.Uptime) (alice, bob *testDevice) {
 	relays, alice, bob := startChat(t, 2)
-	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(alice, bob)
-	_, err := alice.openWithUptime(0, clock.Uptime{BootID: "a"}).QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	_, err := alice.openWithUptime(0, clock.Uptime{BootID: "a"}).QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	requireNoError(t, err)
 	relays.Clock().Jump(2 * time.Hour)
 	alice = alice.openWithUptime(2*time.Hour, uptime)

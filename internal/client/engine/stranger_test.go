@@ -3,7 +3,7 @@ package engine
 import (
 	"testing"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 )
 
 func TestDeletionWithdrawsOnlyTheLastSightingOfAStranger(t *testing.T) {
@@ -13,13 +13,13 @@ func TestDeletionWithdrawsOnlyTheLastSightingOfAStranger(t *testing.T) {
 		isSeen   bool
 	}{
 		"nothing":        {func(_, _ *testDevice) {}, false},
-		"second message": {func(user, stranger *testDevice) { stranger.sendText(user, "2", chat.MessageStateSubmitted) }, true},
-		"reply":          {func(user, stranger *testDevice) { user.sendText(stranger, "2", chat.MessageStateSubmitted) }, true},
+		"second message": {func(user, stranger *testDevice) { stranger.sendText(user, "2", types.MessageStateSubmitted) }, true},
+		"reply":          {func(user, stranger *testDevice) { user.sendText(stranger, "2", types.MessageStateSubmitted) }, true},
 		"import":         {(*testDevice).importDevice, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, stranger, user := startChat(t, 2)
-			stranger.sendText(user, "1", chat.MessageStateSubmitted)
+			stranger.sendText(user, "1", types.MessageStateSubmitted)
 			syncInTurn(user)
 			test.interact(user, stranger)
 			stranger.deleteFirstMessage()

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 )
 
-func expectChatTimer(t *testing.T, device *Client, target chat.Chat, expected time.Duration) {
+func expectChatTimer(t *testing.T, device *Client, target types.Chat, expected time.Duration) {
 	t.Helper()
 	if timer, err := device.GetTimer(target); err != nil || timer != expected {
 		t.Errorf("GetTimer = %v, %v; expected %v", timer, err, expected)
@@ -25,7 +25,7 @@ func buildTimerNotice(seconds uint32) pgpmime.Message {
 func TestMessageAfterAnUnblockRevealsTheTimer(t *testing.T) {
 	for _, seconds := range []uint32{0, 60, 7200} {
 		now, bob := time.Now(), certtest.NewUser(t, "bob@relay2.test")
-		d, target := newOfflineDevice(t, bob), chat.Chat{Contact: bob.Identity.Fingerprint()}
+		d, target := newOfflineDevice(t, bob), types.Chat{Contact: bob.Identity.Fingerprint()}
 		d.receiveDated(bob, now.Add(-time.Minute), buildTimerNotice(3600))
 		requireNoError(t, d.Block(target.Contact))
 		notice := buildTimerNotice(seconds)
@@ -45,7 +45,7 @@ func TestMessageSettlesCrossedTimerChanges(t *testing.T) {
 	earlier.Headers["vostok-date-milliseconds"], later.Headers["vostok-date-milliseconds"] = "100", "200"
 	changedAt := strconv.FormatInt(second.UnixMilli()+200, 10)
 	d.receiveDated(bob, second, later, earlier, pgpmime.Message{Timer: 3600, Headers: map[string]string{"vostok-timer-changed-at": changedAt}})
-	expectChatTimer(t, d.Client, chat.Chat{Contact: bob.Identity.Fingerprint()}, time.Hour)
+	expectChatTimer(t, d.Client, types.Chat{Contact: bob.Identity.Fingerprint()}, time.Hour)
 }
 
 func TestConstantClockOffsetRevivesNoMessage(t *testing.T) {
@@ -53,7 +53,7 @@ func TestConstantClockOffsetRevivesNoMessage(t *testing.T) {
 	fast := alice.openWithClockOffset(5 * time.Minute).Chat
 	offline := alice.openOfflineChat().Hooks
 	fast.Hooks.Refresh, fast.Hooks.SubmitOutgoing = offline.Refresh, offline.SubmitOutgoing
-	requireNoError(t, fast.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	requireNoError(t, fast.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	_, err := fast.Send(t.Context(), bob.Fingerprint(), "1")
 	requireNoError(t, err)
 	relays.Clock().Jump(time.Hour)
@@ -72,12 +72,12 @@ func TestHistoryBringsTheTimerOfANewGroup(t *testing.T) {
 		return tx.PutTimer(group.ID, store.Timer{Seconds: 3600, ChangedAt: laptop.Clock.Now()})
 	}))
 	runComparison(phone, laptop)
-	expectChatTimer(t, phone.Client, chat.Chat{Group: group.ID}, time.Hour)
+	expectChatTimer(t, phone.Client, types.Chat{Group: group.ID}, time.Hour)
 }
 
 func TestMessageAfterAnUnblockRevertsNoTimer(t *testing.T) {
 	now, bob := time.Now(), certtest.NewUser(t, "bob@relay2.test")
-	d, target := newOfflineDevice(t, bob), chat.Chat{Contact: bob.Identity.Fingerprint()}
+	d, target := newOfflineDevice(t, bob), types.Chat{Contact: bob.Identity.Fingerprint()}
 	d.receiveDated(bob, now.Add(-time.Minute), buildTimerNotice(3600))
 	requireNoError(t, d.Block(target.Contact))
 	d.receiveDated(bob, now.Add(-30*time.Second), pgpmime.Message{MessageID: "a"})
@@ -99,7 +99,7 @@ func TestTimerChangesOfVostokApplyInAnyOrderUnderAnyClock(t *testing.T) {
 		for first := range notices {
 			d := newOfflineDevice(t, bob)
 			d.receiveDated(bob, date, notices[first], notices[1-first])
-			expectChatTimer(t, d.Client, chat.Chat{Contact: bob.Identity.Fingerprint()}, time.Minute)
+			expectChatTimer(t, d.Client, types.Chat{Contact: bob.Identity.Fingerprint()}, time.Minute)
 		}
 	}
 }
@@ -109,11 +109,11 @@ func TestNoTimestampPreventsAChangeOfTheTimer(t *testing.T) {
 	for _, timestamp := range []int64{time.Now().AddDate(1, 0, 0).UnixMilli(), 1 << 46, 1<<47 - 1} {
 		t.Run(strconv.FormatInt(timestamp, 10), func(t *testing.T) {
 			group, alice, bob, carol := startGroup(t)
-			target := chat.Chat{Group: group.ID}
+			target := types.Chat{Group: group.ID}
 			requireNoError(t, carol.Store.Update(t.Context(), func(tx *store.Tx) error {
 				return tx.PutTimer(group.ID, store.Timer{ChangedAt: time.UnixMilli(timestamp)})
 			}))
-			carol.sendDraft(chat.Draft{Group: group.ID, Text: "2"})
+			carol.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			syncInTurn(alice, bob)
 			requireNoError(t, alice.SetTimer(t.Context(), target, time.Hour))
 			syncInTurn(bob)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 )
@@ -16,7 +17,7 @@ func TestMessageWithAnotherTimerDoesNotReadTheWholeChat(t *testing.T) {
 	rowCounts := make([]int, 100)
 	for index := range rowCounts {
 		sentAt := now.Add(time.Duration(index) * time.Second)
-		row := store.Message{Contact: bob.Identity.Fingerprint(), MessageID: strconv.Itoa(index), State: store.MessageReceived, SentAt: sentAt, StoredAt: sentAt}
+		row := store.Message{Contact: bob.Identity.Fingerprint(), MessageID: strconv.Itoa(index), State: types.MessageStateReceived, SentAt: sentAt, StoredAt: sentAt}
 		requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
 			err := d.InsertMessage(tx, &row, nil)
 			rowCounts[index] = tx.GetReadRowCount()

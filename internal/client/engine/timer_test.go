@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 )
@@ -27,7 +27,7 @@ func TestTimerFollowsOnlyChanges(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			d := newOfflineDevice(t, bob)
 			d.receiveDated(bob, now, test.messages...)
-			if timer, err := d.GetTimer(chat.Chat{Contact: bob.Identity.Fingerprint()}); err != nil || timer != test.expected {
+			if timer, err := d.GetTimer(types.Chat{Contact: bob.Identity.Fingerprint()}); err != nil || timer != test.expected {
 				t.Errorf("GetTimer = %v, %v; expected %v", timer, err, test.expected)
 			}
 		})
@@ -47,7 +47,7 @@ func (d *offlineDevice) receiveDated(sender certtest.User, date time.Time, messa
 func TestQueuedEditOfAPermanentMessageDoesNotExpire(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	message, err := alice.Send(t.Context(), bob.Fingerprint(), "8")
-	requireNoError(t, errors.Join(err, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour)))
+	requireNoError(t, errors.Join(err, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour)))
 	requireNoError(t, alice.openOfflineChat().EditMessage(t.Context(), message.ID, "9"))
 	relays.WaitUntilSettled()
 	relays.Clock().Jump(2 * time.Hour)
@@ -57,23 +57,23 @@ func TestQueuedEditOfAPermanentMessageDoesNotExpire(t *testing.T) {
 
 func TestBlockedMemberTurnsOffTheTimerOfAGroup(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)
-	requireNoError(t, errors.Join(alice.SetTimer(t.Context(), chat.Chat{Group: group.ID}, time.Hour), alice.Block(bob.Fingerprint())))
+	requireNoError(t, errors.Join(alice.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour), alice.Block(bob.Fingerprint())))
 	syncInTurn(bob)
-	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Group: group.ID}, 0))
+	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Group: group.ID}, 0))
 	syncInTurn(alice)
-	if timer, err := alice.GetTimer(chat.Chat{Group: group.ID}); err != nil || timer != 0 {
+	if timer, err := alice.GetTimer(types.Chat{Group: group.ID}); err != nil || timer != 0 {
 		t.Errorf("GetTimer = %v, %v; expected 0", timer, err)
 	}
 }
 
 func TestRestoredProfileRestartsNoTimer(t *testing.T) {
 	relays, bob, laptop := startChat(t, 2)
-	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Contact: laptop.Fingerprint()}, time.Hour))
+	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: laptop.Fingerprint()}, time.Hour))
 	laptop.linkSibling() // It makes the relay keep what the laptop acknowledges.
 	backup := laptop.writeBackup()
-	bob.sendText(laptop, "expired", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "expired", types.MessageStateSubmitted)
 	syncInTurn(laptop)
-	bob.sendText(laptop, "unfetched", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "unfetched", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	relays.Clock().Jump(2 * time.Hour)
 	restored := laptop.restoreFrom(backup, false)

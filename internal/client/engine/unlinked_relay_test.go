@@ -13,9 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay/relaytest"
@@ -87,19 +85,19 @@ func startChatBehindProxies(t *testing.T, hasLinks bool) (alice, bob *testDevice
 
 func (d *testDevice) expectSubmissionCount(expected int) {
 	d.t.Helper()
-	if count := len(listEvents[chat.MessageSubmitted](d)); count != expected {
+	if count := len(listEvents[types.MessageSubmitted](d)); count != expected {
 		d.t.Errorf("the device has made %d submissions, expected %d", count, expected)
 	}
 }
 
 func TestChatAndUpdatesToAnUnlinkedRelayCountAsDelivered(t *testing.T) {
 	alice, bob, _ := startChatBehindProxies(t, false)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
-	_, err := alice.Move(t.Context(), alice.relays.Domain(2), move.Options{Now: true})
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
+	_, err := alice.Move(t.Context(), alice.relays.Domain(2), types.MoveOptions{Now: true})
 	requireNoError(t, err)
 	alice.relays.WaitUntil("no contact is pending", func() bool {
-		alice.syncUntilDelivery(chat.DeliveryDelivered)
+		alice.syncUntilDelivery(types.DeliveryDelivered)
 		status, err := alice.GetStatus(t.Context())
 		return err == nil && status.Contacts.Reached == 1 && len(status.Pending) == 0
 	})
@@ -107,30 +105,30 @@ func TestChatAndUpdatesToAnUnlinkedRelayCountAsDelivered(t *testing.T) {
 	syncDevices(alice, alice, bob)
 	bob.expectInboxToContain("1")
 	alice.expectSubmissionCount(1)
-	if count := len(listEvents[profile.MessageDownloaded](bob)); count != 2 {
+	if count := len(listEvents[types.MessageDownloaded](bob)); count != 2 {
 		t.Errorf("the contact has got %d mails, expected the message and one update", count)
 	}
 }
 
 func TestLossOfTheLinkCausesNoResend(t *testing.T) {
 	alice, bob, setLinks := startChatBehindProxies(t, true)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
 	setLinks(false)
-	alice.sendText(bob, "2", chat.MessageStateSubmitted)
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	alice.sendText(bob, "2", types.MessageStateSubmitted)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
 	alice.expectSubmissionCount(2)
 }
 
 func TestHandoverToAnUnlinkedRelayIsCheckedOnceThereIsALink(t *testing.T) {
 	alice, bob, setLinks := startChatBehindProxies(t, false)
 	rollBack := snapshotRelayDisk(t, alice.relays, 1)
-	alice.sendText(bob, "1", chat.MessageStateSubmitted)
-	alice.syncUntilDelivery(chat.DeliveryDelivered)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
 	rollBack()
 	setLinks(true)
 	alice.relays.WaitUntil("the lost message has arrived", func() bool {
-		alice.syncUntilDelivery(chat.DeliveryDelivered)
+		alice.syncUntilDelivery(types.DeliveryDelivered)
 		syncDevices(bob)
 		return len(bob.listInbox()) == 1
 	})

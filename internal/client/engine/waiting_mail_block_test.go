@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 )
 
@@ -14,7 +14,7 @@ func listInboxesAfterBlock(t *testing.T, block func(*Client, profile.Fingerprint
 	relays, bob, laptop := startChat(t, 2)
 	laptop.importDevice(bob)
 	phone := laptop.linkSibling()
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	requireNoError(t, block(laptop.Client, bob.Fingerprint()))
 	runComparison(laptop, phone)
@@ -40,6 +40,6 @@ func TestOfflineBlockDiscardsLaterMail(t *testing.T) {
 	laptop.linkSibling()
 	requireNoError(t, laptop.Block(bob.Fingerprint()))
 	relays.Clock().Jump(time.Millisecond)
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	laptop.syncAndExpectInbox()
 }

@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/clock"
 )
 
@@ -27,7 +27,7 @@ func (d *testDevice) openWithClockOffset(offset time.Duration) *testDevice {
 // expectTexts compares the sorted texts of the shown messages in both directions.
 func (d *testDevice) expectTexts(expected ...string) {
 	d.t.Helper()
-	messages, err := d.ListMessages(chat.MessageQuery{})
+	messages, err := d.ListMessages(types.MessageQuery{})
 	requireNoError(d.t, err)
 	var texts []string
 	for _, message := range messages {
@@ -60,14 +60,14 @@ func TestClockCorrectionExpiresNoMessage(t *testing.T) {
 	for name, isOnlineWhileSlow := range map[string]bool{"online": true, "offline": false} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 2)
-			requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+			requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 			syncInTurn(bob)
-			bob.sendText(alice, "1", chat.MessageStateSubmitted)
+			bob.sendText(alice, "1", types.MessageStateSubmitted)
 			slow := alice.openWithClockOffset(-2 * time.Hour)
 			if isOnlineWhileSlow {
 				syncInTurn(slow)
 			}
-			_, err := slow.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "2"})
+			_, err := slow.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "2"})
 			requireNoError(t, err)
 
 			corrected := alice.openSameProfile()
@@ -83,11 +83,11 @@ func TestClockCorrectionExpiresNoMessage(t *testing.T) {
 
 func TestHistoryFromASlowSiblingHasNotExpired(t *testing.T) {
 	_, laptop, bob := startChat(t, 2)
-	requireNoError(t, laptop.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	requireNoError(t, laptop.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	linkFile := laptop.exportLinkFile()
 	tablet, slow := laptop.importLinkFile(linkFile, "tablet"), laptop.openWithClockOffset(-2*time.Hour)
 	syncInTurn(bob)
-	bob.sendText(laptop, "1", chat.MessageStateSubmitted)
+	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	syncInTurn(slow, tablet, slow)
 	// A second import misses the mail that the other devices have acknowledged.
 	phone := laptop.importLinkFile(linkFile, "phone")
@@ -98,11 +98,11 @@ func TestHistoryFromASlowSiblingHasNotExpired(t *testing.T) {
 func TestContactDeletionErasesOnlyWhatTheDeletingDeviceHad(t *testing.T) {
 	_, laptop, bob := startChat(t, 2)
 	phone := laptop.linkSibling().openWithClockOffset(-5 * time.Minute)
-	laptop.sendText(bob, "old", chat.MessageStateSubmitted)
+	laptop.sendText(bob, "old", types.MessageStateSubmitted)
 	syncInTurn(phone)
 	requireNoError(t, laptop.DeleteContact(bob.Fingerprint()))
 	syncInTurn(laptop)
-	_, err := phone.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "new"})
+	_, err := phone.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "new"})
 	requireNoError(t, err)
 	syncInTurn(phone, laptop)
 	bob.syncAndExpectInbox("new", "old")
@@ -118,11 +118,11 @@ func TestContactDeletionErasesWhatASiblingFetchesLater(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			_, bob, laptop := startChat(t, 2)
 			phone := laptop.linkSibling()
-			bob.sendText(laptop, "old", chat.MessageStateSubmitted)
+			bob.sendText(laptop, "old", types.MessageStateSubmitted)
 			syncInTurn(laptop)
 			requireNoError(t, laptop.DeleteContact(bob.Fingerprint()))
 			for _, text := range laterTexts {
-				bob.sendText(laptop, text, chat.MessageStateSubmitted)
+				bob.sendText(laptop, text, types.MessageStateSubmitted)
 			}
 			syncInTurn(laptop, phone)
 			phone.expectTexts(laterTexts...)
@@ -133,12 +133,12 @@ func TestContactDeletionErasesWhatASiblingFetchesLater(t *testing.T) {
 
 func TestLaterTimerChangeRestartsNoTimer(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(alice, bob)
-	_, err := alice.QueueDraft(t.Context(), chat.Draft{Contact: bob.Fingerprint(), Text: "expired"})
+	_, err := alice.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "expired"})
 	requireNoError(t, err)
 	relays.Clock().Jump(2 * time.Hour)
-	requireNoError(t, bob.SetTimer(t.Context(), chat.Chat{Contact: alice.Fingerprint()}, time.Hour))
+	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: alice.Fingerprint()}, time.Hour))
 	syncInTurn(alice, bob)
 	bob.expectTexts(hourTimerText, hourTimerText)
 }
@@ -147,8 +147,8 @@ func TestOneWrongRelayClockRestartsNoTimer(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	_, err := alice.AddAddress(t.Context(), relays.Domain(2))
 	requireNoError(t, err)
-	requireNoError(t, alice.SetTimer(t.Context(), chat.Chat{Contact: bob.Fingerprint()}, time.Hour))
-	alice.sendText(bob, "expired", chat.MessageStateSubmitted)
+	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	alice.sendText(bob, "expired", types.MessageStateSubmitted)
 	syncDevices(alice)
 	relays.Clock().Jump(time.Hour)
 	slowDomain, options := alice.getFirstLogin().Address.Domain(), alice.buildOptions()

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/contacts"
@@ -278,7 +279,7 @@ func (s *Service) applyResults(ctx context.Context, batch []query, results []api
 	defer crashpoint.Reach("client.lookup.after-merge")
 	return unresolved, s.Store.Update(ctx, func(tx *store.Tx) error {
 		for _, certificate := range found {
-			if _, err := s.Contacts.MergeCertificate(tx, certificate, contacts.SourceLookup, nil); err != nil {
+			if _, err := s.Contacts.MergeCertificate(tx, certificate, types.SourceLookup, nil); err != nil {
 				return err
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
@@ -21,7 +22,7 @@ var ErrAlreadyReplaced = errors.New("the address is already replaced")
 // SaveReplacement is SaveMove for an automatic move of the one address replaced. If domain is empty,
 // it only removes that address. The new address and the change's ID are the same on every device.
 func (c *Service) SaveReplacement(ctx context.Context, replaced address.Address, domain string) (*SavedChange, error) {
-	return c.changeList(ctx, Options{}, func([]address.Address) listEdit {
+	return c.changeList(ctx, types.MoveOptions{}, func([]address.Address) listEdit {
 		return listEdit{addedDomain: domain, removed: []address.Address{replaced}, subject: replaced, isAutomatic: true}
 	})
 }

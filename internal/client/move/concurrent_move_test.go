@@ -8,13 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/engine"
 	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/profile"
-	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/simtest"
 	"example.org/vostok/relay/relaytest"
@@ -33,7 +32,7 @@ type concurrentMove struct {
 func newConcurrentMove(t *testing.T) *concurrentMove {
 	f := &concurrentMove{upgradeFixture: &upgradeFixture{Network: relaytest.Start(t, 4, relaytest.Options{}), t: t}, beforeUpload: func() {}}
 	createClient := func(wrapTransport func(http.RoundTripper) http.RoundTripper) *engine.Client {
-		created, err := engine.Create(t.Context(), t.TempDir(), f.Domain(0), profile.Options{Network: f.Network.Network(), WrapHTTPTransport: wrapTransport})
+		created, err := engine.Create(t.Context(), t.TempDir(), f.Domain(0), types.Options{Network: f.Network.Network(), WrapHTTPTransport: wrapTransport})
 		f.requireSuccess(err)
 		t.Cleanup(func() { f.requireSuccess(created.Close()) })
 		return created
@@ -43,7 +42,7 @@ func newConcurrentMove(t *testing.T) *concurrentMove {
 		return f
 	})
 	f.importContact()
-	_, err := f.contact.Move(t.Context(), f.Domain(2), move.Options{})
+	_, err := f.contact.Move(t.Context(), f.Domain(2), types.MoveOptions{})
 	f.requireSuccess(err)
 	return f
 }
@@ -66,15 +65,15 @@ func (f *concurrentMove) RoundTrip(request *http.Request) (*http.Response, error
 func TestChangeIsNotQueuedIfAnAddressIsLearnedDuringItsUpload(t *testing.T) {
 	f := newConcurrentMove(t)
 	f.beforeUpload = f.importContact
-	moved, err := f.mover.Move(t.Context(), f.Domain(1), move.Options{})
-	if f.requireSuccess(err); moved.State != records.ChangeStateSaved {
+	moved, err := f.mover.Move(t.Context(), f.Domain(1), types.MoveOptions{})
+	if f.requireSuccess(err); moved.State != types.ChangeStateSaved {
 		t.Errorf("the state is %q, expected saved", moved.State)
 	}
 }
 
 func TestDeliveryDuringTheFetchOfANewAddressNeedsNoUpload(t *testing.T) {
 	f := newConcurrentMove(t)
-	_, err := f.mover.Move(t.Context(), f.Domain(1), move.Options{})
+	_, err := f.mover.Move(t.Context(), f.Domain(1), types.MoveOptions{})
 	f.requireSuccess(err)
 	f.importContact()
 	stale := &staleListingTransport{next: f.next}
@@ -115,7 +114,7 @@ func TestMoveThatIsLearnedNearTheReleaseIsUploaded(t *testing.T) {
 
 func TestReopenedAddressIsUploadedOnceInTheNextVersion(t *testing.T) {
 	f := newConcurrentMove(t)
-	getUpload := func(result move.ChangeResult, err error) api.UploadStatus {
+	getUpload := func(result types.ChangeResult, err error) api.UploadStatus {
 		f.requireSuccess(err)
 		stored, err := f.mover.Records.ReadAccount()
 		f.requireSuccess(err)
@@ -124,7 +123,7 @@ func TestReopenedAddressIsUploadedOnceInTheNextVersion(t *testing.T) {
 		f.requireSuccess(err)
 		return list.Uploads[0]
 	}
-	first := getUpload(f.mover.Move(t.Context(), f.Domain(1), move.Options{}))
+	first := getUpload(f.mover.Move(t.Context(), f.Domain(1), types.MoveOptions{}))
 	f.requireSuccess(f.mover.Records.UpdateAccount(t.Context(), func(_ *store.Tx, a *announce.Account, _ time.Time) error {
 		a.State.PutRelease(account.Release{Version: first.Version, Reopenings: []account.Reopening{{Scope: first.Held[0], Incident: 1}}})
 		return nil

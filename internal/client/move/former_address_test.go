@@ -8,10 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/engine"
-	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/simtest"
 	"example.org/vostok/relay/relaytest"
 )
@@ -45,7 +44,7 @@ func TestNewAddressIsNotUploadedAfterTheFormerOneWasSentTo(t *testing.T) {
 		f.WaitUntilSettled()
 	}}
 	createClient := func(wrapTransport func(http.RoundTripper) http.RoundTripper) *engine.Client {
-		created, err := engine.Create(t.Context(), t.TempDir(), f.Domain(0), profile.Options{Network: f.Network.Network(), WrapHTTPTransport: wrapTransport})
+		created, err := engine.Create(t.Context(), t.TempDir(), f.Domain(0), types.Options{Network: f.Network.Network(), WrapHTTPTransport: wrapTransport})
 		f.requireSuccess(err)
 		t.Cleanup(func() { f.requireSuccess(created.Close()) })
 		return created
@@ -61,9 +60,9 @@ func TestNewAddressIsNotUploadedAfterTheFormerOneWasSentTo(t *testing.T) {
 		f.requireSuccess(err)
 	}
 	importContact()
-	moved, err := mover.Move(t.Context(), f.Domain(1), move.Options{})
+	moved, err := mover.Move(t.Context(), f.Domain(1), types.MoveOptions{})
 	f.requireSuccess(err)
-	_, err = contact.Move(t.Context(), f.Domain(2), move.Options{})
+	_, err = contact.Move(t.Context(), f.Domain(2), types.MoveOptions{})
 	f.requireSuccess(err)
 	importContact()
 	transport.isArmed.Store(true)

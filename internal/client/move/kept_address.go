@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
@@ -159,7 +160,7 @@ func (c *Service) restoreAddress(ctx context.Context, a *announce.Account, resto
 		tx.OnCommit(func() {
 			c.Logger.Warn("a removed address is current again, because no other is reachable", "relay", restored.Domain())
 		})
-		c.EmitOnCommit(tx, ChangeSaved{Addresses: stored.State.ListAddresses(), Version: stored.State.Version()})
+		c.EmitOnCommit(tx, types.ChangeSaved{Addresses: stored.State.ListAddresses(), Version: stored.State.Version()})
 		return nil
 	})
 }

@@ -5,13 +5,14 @@ import (
 	"fmt"
 	"slices"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 )
 
 // LeaveRelays is SaveMove for only the addresses on the domains in left. It changes nothing if
 // another device has already replaced them, and the result then has ChangeStateUnchanged.
-func (c *Service) LeaveRelays(ctx context.Context, left []string, relay string, options Options) (*SavedChange, error) {
+func (c *Service) LeaveRelays(ctx context.Context, left []string, relay string, options types.MoveOptions) (*SavedChange, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil && len(left) > 0 {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
@@ -20,48 +21,6 @@ import (
 	"example.org/vostok/internal/crashpoint"
 )
 
-// Options modify Move.
-type Options struct {
-	// Now releases the updates at once instead of after the hold. A further
-	// change then costs another set of updates.
-	Now bool
-	// NoForward keeps the new address from the old relays. They forward nothing,
-	// so their mail arrives only while a device can fetch it there.
-	NoForward bool
-	// RetireLocator keeps everyone who does not get the update from looking up
-	// the new address, such as a blocked contact. The cost: a contact who loses
-	// their relay before the update arrives can no longer find the user, and
-	// has to wait until the user finds them.
-	RetireLocator bool
-}
-
-// ChangeResult describes a saved change of the relay list.
-type ChangeResult struct {
-	// Address is the address that was added, or else the one that was removed.
-	Address address.Address `json:"address"`
-	// Addresses and Version are the relay list after the change.
-	Addresses []address.Address `json:"addresses"`
-	Version   uint32            `json:"version"`
-	// State is ChangeStateQueued once a relay has the updates, even if it has
-	// released them already, and otherwise ChangeStateSaved. It is
-	// ChangeStateUnchanged after a Move to the relay of a profile's first address.
-	State records.ChangeState `json:"state"`
-	// Problem says why the state is ChangeStateSaved.
-	Problem string `json:"problem,omitempty"`
-}
-
-// ChangeSaved is the event for a change of the relay list made on this device.
-type ChangeSaved struct {
-	// Addresses and Version are the relay list after the change.
-	Addresses []address.Address
-	Version   uint32
-	// Replaced is the removed address if the change is an automatic move, and otherwise empty.
-	Replaced address.Address
-}
-
-// IsEvent marks the type as an Event.
-func (ChangeSaved) IsEvent() {}
-
 // SaveMove replaces the current addresses with one on relay, which is a domain, a
 // URL or a dcaccount: link. The old addresses drain, and every eligible contact
 // gets an update. If a current address is on relay already, SaveMove keeps it, so
@@ -69,7 +28,7 @@ func (ChangeSaved) IsEvent() {}
 //
 // An error means that nothing changed. The caller first merges the account record
 // and applies the waiting mail, so that the change starts from the present list and contacts.
-func (c *Service) SaveMove(ctx context.Context, relay string, options Options) (*SavedChange, error) {
+func (c *Service) SaveMove(ctx context.Context, relay string, options types.MoveOptions) (*SavedChange, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil {
 		return nil, err
@@ -89,7 +48,7 @@ func (c *Service) SaveAddition(ctx context.Context, relay string) (*SavedChange,
 	if err != nil {
 		return nil, err
 	}
-	return c.changeList(ctx, Options{}, func([]address.Address) listEdit {
+	return c.changeList(ctx, types.MoveOptions{}, func([]address.Address) listEdit {
 		return listEdit{addedDomain: domain, link: api.SignUpLink(relay)}
 	})
 }
@@ -101,7 +60,7 @@ func (c *Service) SaveRemoval(ctx context.Context, text string) (*SavedChange, e
 	if err != nil {
 		return nil, err
 	}
-	return c.changeList(ctx, Options{}, func([]address.Address) listEdit {
+	return c.changeList(ctx, types.MoveOptions{}, func([]address.Address) listEdit {
 		return listEdit{subject: removed, removed: []address.Address{removed}}
 	})
 }
@@ -125,7 +84,7 @@ type listEdit struct {
 // returns, so the caller must call that.
 type SavedChange struct {
 	pass   *pass
-	result ChangeResult
+	result types.ChangeResult
 	unlock func()
 	// saveErr is set if only the account record has the change.
 	saveErr error
@@ -134,7 +93,7 @@ type SavedChange struct {
 }
 
 // changeList saves the edit that plan returns for the current list.
-func (c *Service) changeList(ctx context.Context, options Options, plan func(current []address.Address) listEdit) (*SavedChange, error) {
+func (c *Service) changeList(ctx context.Context, options types.MoveOptions, plan func(current []address.Address) listEdit) (*SavedChange, error) {
 	if err := cmp.Or(c.GetTimers().Validate(), ctx.Err()); err != nil {
 		return nil, err
 	}
@@ -169,7 +128,7 @@ func (s *SavedChange) Announce(ctx context.Context) error {
 }
 
 // GetResult describes the change after Announce. err is the failure of any step since it was saved.
-func (s *SavedChange) GetResult(ctx context.Context, err error) ChangeResult {
+func (s *SavedChange) GetResult(ctx context.Context, err error) types.ChangeResult {
 	if err == nil && s.pass.assessment != nil {
 		// Run may have learned an address since, and the device may go offline once the change is queued.
 		var hasChanged bool
@@ -178,14 +137,14 @@ func (s *SavedChange) GetResult(ctx context.Context, err error) ChangeResult {
 		}
 	}
 	result := s.result
-	result.State = records.ChangeStateSaved
+	result.State = types.ChangeStateSaved
 	switch view := s.pass.getView(); {
 	case s.isUnchanged || view.Stage == announce.StageUnchanged:
-		result.State = records.ChangeStateUnchanged
+		result.State = types.ChangeStateUnchanged
 	case view.IsHeldByDevice:
 		result.Problem = view.Holders[0] + " has no outbox, so this device holds them and must be online to send them"
 	case view.Stage != announce.StageSaved:
-		result.State = records.ChangeStateQueued
+		result.State = types.ChangeStateQueued
 	case err != nil:
 		result.Problem = err.Error()
 	default:
@@ -205,46 +164,46 @@ func (c *Service) MergeAccountRecord(ctx context.Context) error {
 }
 
 // saveChange creates the new address, if any, and commits the change.
-func (p *pass) saveChange(ctx context.Context, options Options, plan func([]address.Address) listEdit) (ChangeResult, error) {
+func (p *pass) saveChange(ctx context.Context, options types.MoveOptions, plan func([]address.Address) listEdit) (types.ChangeResult, error) {
 	c := p.Service
 	a, err := c.Records.ReadAccount()
 	if err != nil {
-		return ChangeResult{}, err
+		return types.ChangeResult{}, err
 	}
 	current := a.State.ListAddresses()
 	edit := plan(current)
 	if edit.isAutomatic && !slices.Contains(current, edit.subject) {
-		return ChangeResult{}, ErrAlreadyReplaced
+		return types.ChangeResult{}, ErrAlreadyReplaced
 	}
 	// The old locator keeps its last certificate, which names every current address.
 	if options.RetireLocator && edit.addedDomain == "" && (len(edit.removed) > 0 || !a.State.GetLastListChange().RetiresLocator) {
-		return ChangeResult{}, fmt.Errorf("the locator is retired only by a move to another relay; it already names your address %s", edit.subject)
+		return types.ChangeResult{}, fmt.Errorf("the locator is retired only by a move to another relay; it already names your address %s", edit.subject)
 	}
 	if edit.addedDomain == "" && len(edit.removed) == 0 {
-		return ChangeResult{Address: edit.subject, Addresses: current, Version: a.State.Version()}, nil
+		return types.ChangeResult{Address: edit.subject, Addresses: current, Version: a.State.Version()}, nil
 	}
 	addedCount := 0
 	if edit.addedDomain != "" {
 		addedCount = 1
 	}
 	if err := a.State.CheckEdit(addedCount, edit.removed); err != nil {
-		return ChangeResult{}, err
+		return types.ChangeResult{}, err
 	}
 	isVerified := addedCount > 0
 	if !isVerified {
 		if isVerified, err = c.checkKeptAddresses(ctx, a.State, edit.removed); err != nil {
-			return ChangeResult{}, err
+			return types.ChangeResult{}, err
 		} else if edit.isAutomatic && !isVerified {
-			return ChangeResult{}, ErrNoReachableAddress
+			return types.ChangeResult{}, ErrNoReachableAddress
 		}
 	}
 
 	change := account.Change{Removed: edit.removed, Immediate: options.Now, Unforwarded: options.NoForward, RetiresLocator: options.RetireLocator}
 	if change.ID, err = account.NewID(rand.Reader); err != nil {
-		return ChangeResult{}, err
+		return types.ChangeResult{}, err
 	}
 	change.Flags = c.probeFlags(ctx, a.State, edit.removed)
-	result := ChangeResult{Address: edit.subject}
+	result := types.ChangeResult{Address: edit.subject}
 	offsets, measured := make(map[string]time.Duration), c.Clock.Mark()
 	candidates := c.Records.NewCandidates()
 	var signUpTime time.Time
@@ -274,7 +233,7 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 			return err
 		})
 		if err != nil {
-			return ChangeResult{}, &SignUpError{Domain: edit.addedDomain, Err: err}
+			return types.ChangeResult{}, &SignUpError{Domain: edit.addedDomain, Err: err}
 		}
 		crashpoint.Reach("client.move.after-sign-up")
 		change.Added, result.Address, offsets[edit.addedDomain] = []api.Credentials{login}, login.Address, offset
@@ -289,7 +248,7 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	}
 	if len(offsets) == 0 {
 		if err := c.Records.CheckUnconfirmedClock(a, offset); err != nil {
-			return ChangeResult{}, err
+			return types.ChangeResult{}, err
 		}
 	}
 
@@ -305,7 +264,7 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 	}
 	if edit.isAutomatic {
 		if err := p.prepareReplacement(ctx, &change); err != nil {
-			return ChangeResult{}, err
+			return types.ChangeResult{}, err
 		}
 	}
 	// Another process, or this one after a crash, can find the change in the account record first.
@@ -315,14 +274,14 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 		}
 		return nil
 	}); err != nil {
-		return ChangeResult{}, fmt.Errorf("save change: %w", err)
+		return types.ChangeResult{}, fmt.Errorf("save change: %w", err)
 	}
 	saved, err := p.commitChange(ctx, change, offset, measured)
 	result.Addresses, result.Version = saved.Addresses, saved.Version
 	if errors.Is(err, errOnlyPublished) {
 		return result, err
 	} else if err != nil {
-		return ChangeResult{}, fmt.Errorf("save change: %w", err)
+		return types.ChangeResult{}, fmt.Errorf("save change: %w", err)
 	}
 	crashpoint.Reach("client.move.after-save")
 	if p.hasSaved = true; !isInBurst {
@@ -334,7 +293,7 @@ func (p *pass) saveChange(ctx context.Context, options Options, plan func([]addr
 // commitChange dates change and stores it. offset is the clock correction that was
 // valid at measured. The change goes to the account record first, so that a sibling
 // announces it even if this device never runs again.
-func (p *pass) commitChange(ctx context.Context, change account.Change, offset time.Duration, measured clock.Mark) (saved ChangeSaved, err error) {
+func (p *pass) commitChange(ctx context.Context, change account.Change, offset time.Duration, measured clock.Mark) (saved types.ChangeSaved, err error) {
 	c := p.Service
 	changed, err := c.Records.ReadAccount()
 	if err != nil {
@@ -354,8 +313,8 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 		return saved, err
 	}
 	changed.State.Merge(exclusions)
-	saved = ChangeSaved{Addresses: changed.State.ListAddresses(), Version: changed.State.Version()}
-	proposal := ChangeProposed{Addresses: slices.Clone(saved.Addresses), Version: saved.Version}
+	saved = types.ChangeSaved{Addresses: changed.State.ListAddresses(), Version: changed.State.Version()}
+	proposal := types.ChangeProposed{Addresses: slices.Clone(saved.Addresses), Version: saved.Version}
 	if change.IsAutomatic() {
 		proposal.Replaced = change.Removed[0]
 	}
@@ -380,7 +339,7 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 		a.Progress.SetClockOffset(c.Records.AdjustOffsetForStep(offset, measured))
 		a.State.Merge(changed.State)
 		announce.ApplyCopies(a, copies, c.Records.GetCorrectedTime(a))
-		c.EmitOnCommit(tx, ChangeSaved{Addresses: slices.Clone(saved.Addresses), Version: saved.Version, Replaced: proposal.Replaced})
+		c.EmitOnCommit(tx, types.ChangeSaved{Addresses: slices.Clone(saved.Addresses), Version: saved.Version, Replaced: proposal.Replaced})
 		return nil
 	})
 	switch {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/profile"
@@ -24,7 +25,7 @@ func TestClockThatIsSetBeforeTheCommitDoesNotMisdateAChange(t *testing.T) {
 		}
 	}
 	relays, deviceClock := relaytest.Start(t, 1, relaytest.Options{}), clock.System()
-	device := profile.New(profile.Options{Network: relays.Network(), Clock: deviceClock})
+	device := profile.New(types.Options{Network: relays.Network(), Clock: deviceClock})
 	moves := &Service{Profile: device, Records: &records.Service{Profile: device}}
 	login, now := relays.CreateAccount(0), deviceClock.Now()
 	identity, err := cert.Generate(rand.Reader, now)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/engine"
@@ -16,7 +17,7 @@ import (
 
 func TestStateMailWithOutdatedDevicesKeepsTheRequest(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
-	device, err := engine.Create(t.Context(), t.TempDir(), relays.Domain(0), profile.Options{Network: relays.Network()})
+	device, err := engine.Create(t.Context(), t.TempDir(), relays.Domain(0), types.Options{Network: relays.Network()})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,11 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/engine"
-	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/profile"
-	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/relay/relaytest"
@@ -25,7 +23,7 @@ type upgradeFixture struct {
 	t          *testing.T
 	mover      *engine.Client
 	contact    api.Credentials
-	moved      move.ChangeResult
+	moved      types.ChangeResult
 	isPrevious atomic.Bool
 	next       http.RoundTripper
 }
@@ -49,7 +47,7 @@ func (f *upgradeFixture) requireSuccess(err error) {
 func startUpgradeFixture(t *testing.T) *upgradeFixture {
 	f := &upgradeFixture{Network: relaytest.Start(t, 3, relaytest.Options{}), t: t}
 	var err error
-	f.mover, err = engine.Create(t.Context(), t.TempDir(), f.Domain(0), profile.Options{
+	f.mover, err = engine.Create(t.Context(), t.TempDir(), f.Domain(0), types.Options{
 		Network: f.Network.Network(),
 		WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
 			f.next = next
@@ -62,13 +60,13 @@ func startUpgradeFixture(t *testing.T) *upgradeFixture {
 	_, err = f.mover.ImportContacts(bytes.NewReader(vcard.Format(vcard.Card{Certificate: certtest.NewUser(t, f.contact.Address).Certificate})))
 	f.requireSuccess(err)
 	f.isPrevious.Store(true)
-	f.moved, err = f.mover.Move(t.Context(), f.Domain(1), move.Options{})
+	f.moved, err = f.mover.Move(t.Context(), f.Domain(1), types.MoveOptions{})
 	f.requireSuccess(err)
 	return f
 }
 
 // syncAfter requires the state and the contact's number of updates once delay has passed.
-func (f *upgradeFixture) syncAfter(delay time.Duration, state records.ChangeState, updateCount int) {
+func (f *upgradeFixture) syncAfter(delay time.Duration, state types.ChangeState, updateCount int) {
 	f.t.Helper()
 	f.Clock().Jump(delay)
 	for range 2 {
@@ -85,11 +83,11 @@ func (f *upgradeFixture) syncAfter(delay time.Duration, state records.ChangeStat
 
 func TestDeviceSendsThroughARelayWithoutUploads(t *testing.T) {
 	f := startUpgradeFixture(t)
-	if f.moved.State != records.ChangeStateSaved || f.moved.Problem == "" {
+	if f.moved.State != types.ChangeStateSaved || f.moved.Problem == "" {
 		t.Errorf("the move returned %+v, expected a saved change that needs the device", f.moved)
 	}
-	f.syncAfter(5*time.Minute, records.ChangeStateSaved, 0)
-	f.syncAfter(8*time.Minute, records.ChangeStateServed, 1)
+	f.syncAfter(5*time.Minute, types.ChangeStateSaved, 0)
+	f.syncAfter(8*time.Minute, types.ChangeStateServed, 1)
 	f.isPrevious.Store(false)
-	f.syncAfter(time.Hour, records.ChangeStateServed, 1)
+	f.syncAfter(time.Hour, types.ChangeStateServed, 1)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/ledger"
@@ -179,14 +180,14 @@ func (r *reviewer) updateState(message *store.Message) error {
 	hasFailed := failedCount > 0 && failedCount == summary.Count
 	switch {
 	case hasFailed:
-		message.State, message.Failure = store.MessageFailed, cmp.Or(summary.Failure, "the recipient is blocked or has left, or the message was deleted")
+		message.State, message.Failure = types.MessageStateFailed, cmp.Or(summary.Failure, "the recipient is blocked or has left, or the message was deleted")
 	case summary.QueuedCount > 0 || message.From == "":
-		message.State, message.Failure = store.MessageQueued, ""
+		message.State, message.Failure = types.MessageStateQueued, ""
 	default:
-		message.State, message.Failure = store.MessageSubmitted, ""
+		message.State, message.Failure = types.MessageStateSubmitted, ""
 	}
-	if hasFailed && previous.State != store.MessageFailed && r.isShown(*message) {
-		r.service.EmitOnCommit(r.tx, chat.MessageFailed{Message: chat.NewMessage(*message)})
+	if hasFailed && previous.State != types.MessageStateFailed && r.isShown(*message) {
+		r.service.EmitOnCommit(r.tx, types.MessageFailed{Message: chat.NewMessage(*message)})
 	}
 	if message.From == "" && summary.Count > 0 && summary.CancelledCount == summary.Count {
 		err = r.publishCancellation(*message)

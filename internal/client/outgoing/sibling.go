@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
@@ -217,7 +218,7 @@ func (c *Service) MergeContacts(tx *store.Tx, incoming *chat.IncomingMail, synce
 			continue
 		}
 		merge := func(stored *store.Contact) { contact.mergeInto(stored, c.Contacts) }
-		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, merge); err != nil {
+		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], types.SourceDevice, merge); err != nil {
 			return err
 		}
 		if err := c.Chat.ApplyContactDeletion(tx, certificates[index].Fingerprint(), contact.DeletedAt, contact.Erased); err != nil {
@@ -230,7 +231,7 @@ func (c *Service) MergeContacts(tx *store.Tx, incoming *chat.IncomingMail, synce
 			return err
 		}
 		// The sibling may have seen the contact again since.
-		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], contacts.SourceDevice, merge); err != nil {
+		if _, err := c.Contacts.MergeCertificate(tx, certificates[index], types.SourceDevice, merge); err != nil {
 			return err
 		}
 	}

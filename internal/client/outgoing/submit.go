@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/ledger"
@@ -280,7 +281,7 @@ func (r *reviewer) recordSubmission(next submission, via profile.Address, transa
 	}
 	isQueued, err := r.reviewDeliveries(&message, deliveries)
 	// A message that has nobody to go to counts as submitted, unless it has failed.
-	hasNoRecipient := len(transactions) == 0 && message.From == "" && message.State == store.MessageQueued
+	hasNoRecipient := len(transactions) == 0 && message.From == "" && message.State == types.MessageStateQueued
 	if err != nil || len(accepted) == 0 && !hasNoRecipient && (len(refusals) == 0 || isQueued) {
 		return err
 	}
@@ -297,7 +298,7 @@ func (r *reviewer) recordSubmission(next submission, via profile.Address, transa
 		return err
 	}
 	if (len(accepted) > 0 || hasNoRecipient) && r.isShown(message) {
-		r.service.EmitOnCommit(r.tx, chat.MessageSubmitted{Message: chat.NewMessage(message), Recipients: accepted})
+		r.service.EmitOnCommit(r.tx, types.MessageSubmitted{Message: chat.NewMessage(message), Recipients: accepted})
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
@@ -37,37 +38,9 @@ type Clock = clock.Clock
 // LoadNetwork returns the local network that a network.json file describes.
 func LoadNetwork(path string) (*Network, error) { return network.Load(path) }
 
-// Options configure a Client. The zero value uses the internet.
-type Options struct {
-	// Name is the user's display name. Only Create and Seed read it.
-	Name string
-	// SingleAddress keeps Create from adding a second address on a partner relay.
-	SingleAddress bool
-	// Network defaults to the internet.
-	Network *Network
-	// Clock defaults to the clock of Network.
-	Clock *Clock
-	// Logger receives failures that are retried. The default discards them.
-	Logger *slog.Logger
-	// OnEvent is called after each change that this Client made has become
-	// durable: one call at a time, in the order of the changes. It delays
-	// further changes while it runs. It may call methods that only read the
-	// profile; any other call must be left to another goroutine.
-	OnEvent func(Event)
-	// WrapHTTPTransport wraps the transport of all requests to relay APIs.
-	WrapHTTPTransport func(http.RoundTripper) http.RoundTripper
-	// Announcement holds the timers of relay list announcements.
-	Announcement AnnouncementOptions
-	// AutoMove holds the timers of automatic moves.
-	AutoMove AutoMoveOptions
-	// Location tells this profile from its copies. The default is the host name and the
-	// directory. Set it if those change although the profile has not been copied.
-	Location string
-}
-
 // Profile is an open profile. It is safe for concurrent use.
 type Profile struct {
-	Options Options
+	Options types.Options
 	Network *network.Network
 	Clock   *clock.Clock
 	Logger  *slog.Logger
@@ -90,7 +63,7 @@ type Profile struct {
 }
 
 // New returns a Client without a profile.
-func New(options Options) *Profile {
+func New(options types.Options) *Profile {
 	c := &Profile{Options: options, Network: options.Network, Clock: options.Clock, Logger: options.Logger}
 	if c.Network == nil {
 		c.Network = network.Public(network.PublicOptions{})

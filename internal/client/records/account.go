@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
@@ -89,7 +90,7 @@ func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
 	}
 	if stage := stored.GetStage(); stage != announce.StageUnchanged && (stage != stored.stage || version != stored.version) {
 		tx.NotifyWatcher()
-		c.EmitOnCommit(tx, AnnouncementChanged{Version: version, State: ChangeState(stage), IsFromOtherDevice: stored.hasAdoptedAddresses(false)})
+		c.EmitOnCommit(tx, types.AnnouncementChanged{Version: version, State: types.ChangeState(stage), IsFromOtherDevice: stored.hasAdoptedAddresses(false)})
 	}
 	c.emitReplacements(tx, stored)
 	return nil

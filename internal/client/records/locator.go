@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
@@ -19,17 +20,6 @@ import (
 )
 
 const locatorLockName = "locator"
-
-// RecordRelaysReplaced is the event for a new version of the user's certificate
-// that names other record relays. It has the same addresses and is not announced.
-type RecordRelaysReplaced struct {
-	Addresses    []profile.Address
-	Version      uint32
-	RecordRelays []string
-}
-
-// IsEvent marks the type as an Event.
-func (RecordRelaysReplaced) IsEvent() {}
 
 func (c *Service) deriveLocator(state *account.State) locator.Owner {
 	return locator.Derive(c.Identity, state.LocatorEpoch(), state.ListRecordRelays())
@@ -162,7 +152,7 @@ func (c *Service) replaceRecordRelays(ctx context.Context, a *announce.Account) 
 			return err
 		}
 		tx.NotifyWatcher()
-		c.EmitOnCommit(tx, RecordRelaysReplaced{Addresses: state.ListAddresses(), Version: state.Version(), RecordRelays: relays})
+		c.EmitOnCommit(tx, types.RecordRelaysReplaced{Addresses: state.ListAddresses(), Version: state.Version(), RecordRelays: relays})
 		return nil
 	})
 }

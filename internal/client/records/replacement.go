@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
@@ -13,16 +14,6 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/record"
 )
-
-// AddressReplaced is the event for an automatic move, whichever device has made it.
-type AddressReplaced struct {
-	Address profile.Address
-	// Addresses is the relay list afterwards.
-	Addresses []profile.Address
-}
-
-// IsEvent marks the type as an Event.
-func (AddressReplaced) IsEvent() {}
 
 // emitReplacements reports each address that an automatic move has removed since LoadAccount.
 func (c *Service) emitReplacements(tx *store.Tx, stored *StoredAccount) {
@@ -33,7 +24,7 @@ func (c *Service) emitReplacements(tx *store.Tx, stored *StoredAccount) {
 	for _, change := range stored.State.Changes {
 		if change.IsAutomatic() && !stored.hadChange(change.ID) && !reported[change.Removed[0]] {
 			reported[change.Removed[0]] = true
-			c.EmitOnCommit(tx, AddressReplaced{Address: change.Removed[0], Addresses: addresses})
+			c.EmitOnCommit(tx, types.AddressReplaced{Address: change.Removed[0], Addresses: addresses})
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/ledger"
@@ -357,13 +358,13 @@ func (m historyMessage) buildRow(now time.Time) store.Message {
 	row := store.Message{
 		Contact: m.Contact, Group: m.Group, Outgoing: m.Outgoing, MessageID: m.MessageID, From: m.From,
 		SentAt: m.SentAt, Text: m.Text, Details: m.Details, Kind: m.Kind, Target: m.Target,
-		ExpiresAt: m.ExpiresAt, State: store.MessageReceived, StoredAt: now,
+		ExpiresAt: m.ExpiresAt, State: types.MessageStateReceived, StoredAt: now,
 	}
 	if row.Details.Attachments = nil; row.Outgoing {
-		row.State = store.MessageSubmitted
+		row.State = types.MessageStateSubmitted
 	}
 	if row.Outgoing && row.From == "" {
-		row.State, row.Failure = store.MessageFailed, m.Failure
+		row.State, row.Failure = types.MessageStateFailed, m.Failure
 	}
 	return row
 }
@@ -392,9 +393,9 @@ func (s *Service) insertMessage(tx *store.Tx, message historyMessage, files []pg
 		return nil
 	}
 	if row.Outgoing {
-		s.EmitOnCommit(tx, chat.MessageSynced{Message: chat.NewMessage(row)})
+		s.EmitOnCommit(tx, types.MessageSynced{Message: chat.NewMessage(row)})
 	} else {
-		s.EmitOnCommit(tx, chat.MessageStored{Message: chat.NewMessage(row)})
+		s.EmitOnCommit(tx, types.MessageStored{Message: chat.NewMessage(row)})
 	}
 	return nil
 }

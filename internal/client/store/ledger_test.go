@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
@@ -121,7 +122,7 @@ func TestOnlyOpenDeliveriesAreReviewedWhenAContactMoves(t *testing.T) {
 
 func TestDeletingAMessageReviewsItsOpenDeliveries(t *testing.T) {
 	mustUpdate(t, createStore(t, t.TempDir()), func(tx *Tx) error {
-		message := Message{Contact: "A", Outgoing: true, MessageID: "id", State: MessageSubmitted}
+		message := Message{Contact: "A", Outgoing: true, MessageID: "id", State: types.MessageStateSubmitted}
 		id, _, err := tx.InsertMessage(message)
 		message.ID = id
 		return errors.Join(err, putState(tx, id, "A", ledger.StatePending), tx.TombstoneMessage(message), expectChanged(t, tx, DeliveryKey{id, "A"}))

@@ -11,22 +11,11 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
-)
-
-// MessageState is the stage of a chat message.
-type MessageState string
-
-// An incoming message is always MessageReceived. An outgoing one starts as
-// MessageQueued.
-const (
-	MessageReceived  MessageState = "received"
-	MessageQueued    MessageState = "queued"
-	MessageSubmitted MessageState = "submitted"
-	MessageFailed    MessageState = "failed"
 )
 
 // MessageKind says what a row of the messages is. The values are stored.
@@ -62,7 +51,7 @@ type Message struct {
 	Group     string
 	Outgoing  bool
 	MessageID string
-	State     MessageState
+	State     types.MessageState
 	// Failure is the reason for MessageFailed.
 	Failure string
 	// From is empty until an outgoing message is submitted.
@@ -93,7 +82,7 @@ func (m Message) IsDeleted(now time.Time) bool {
 
 // MessageDetails are the parts that most messages lack.
 type MessageDetails struct {
-	Attachments []Attachment `json:"attachments,omitempty"`
+	Attachments []types.Attachment `json:"attachments,omitempty"`
 	// Headers are further header fields: of an outgoing message, or that mark a change of the timer.
 	Headers map[string]string `json:"headers,omitempty"`
 	// Previous is the Message-ID of the last message that the sender had seen.
@@ -150,15 +139,6 @@ func (d MessageDetails) encode() (string, error) {
 	return strings.TrimPrefix(string(encoded), "{}"), err
 }
 
-// Attachment describes a file of a message.
-type Attachment struct {
-	// Name is a single path element without control characters.
-	Name      string `json:"name"`
-	MediaType string `json:"media_type"`
-	// Size is in bytes.
-	Size int `json:"size"`
-}
-
 // MessageFilter selects messages of KindShown. The zero value selects all.
 type MessageFilter struct {
 	// Contact, if not empty, selects the one-to-one chat with a contact.
@@ -195,7 +175,7 @@ func newMessageDecoder() func(rowScanner) (Message, error) {
 	}
 	return func(row rowScanner) (Message, error) {
 		err := row.Scan(destinations...)
-		message.Contact, message.Outgoing, message.State, message.From = cert.Fingerprint(contact), outgoing != 0, MessageState(state), address.Address(from)
+		message.Contact, message.Outgoing, message.State, message.From = cert.Fingerprint(contact), outgoing != 0, types.MessageState(state), address.Address(from)
 		message.SentAt, message.StoredAt, message.Details = decodeTime(sentAt), decodeTime(storedAt), MessageDetails{}
 		message.Kind, message.SortAt, message.ExpiresAt = MessageKind(kind), decodeTime(sortAt), decodeTime(expiresAt)
 		if err == nil && details != "" {
@@ -208,7 +188,7 @@ func newMessageDecoder() func(rowScanner) (Message, error) {
 // InsertMessage stores message and returns its ID. If a message with the same
 // deduplication key exists, it changes nothing and returns inserted = false.
 func (tx *Tx) InsertMessage(message Message) (id int64, inserted bool, err error) {
-	if message.State == MessageQueued {
+	if message.State == types.MessageStateQueued {
 		tx.Notify(TopicOutgoing)
 	}
 	details, err := message.Details.encode()
@@ -259,7 +239,7 @@ func (tx *Tx) GetAttachmentData(messageID int64, index int) (data []byte, found 
 
 // SetSubmissionResult stores the State, Failure and From of message.
 func (tx *Tx) SetSubmissionResult(message Message) error {
-	if message.State == MessageQueued {
+	if message.State == types.MessageStateQueued {
 		tx.Notify(TopicOutgoing)
 	}
 	_, err := tx.execute("UPDATE messages SET state = ?, failure = ?, from_address = ? WHERE id = ?",
@@ -324,7 +304,7 @@ func (tx *Tx) ScanMessages(filter MessageFilter, visit func(Message) error) erro
 func FoldCase(text string) string { return strings.ToLower(strings.ToUpper(text)) }
 
 func (m Message) contains(foldedText string) bool {
-	return strings.Contains(FoldCase(m.Text), foldedText) || slices.ContainsFunc(m.Details.Attachments, func(attachment Attachment) bool {
+	return strings.Contains(FoldCase(m.Text), foldedText) || slices.ContainsFunc(m.Details.Attachments, func(attachment types.Attachment) bool {
 		return strings.Contains(FoldCase(attachment.Name), foldedText)
 	})
 }

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"example.org/vostok/client/types"
 )
 
 // openReleasedProfile opens a copy of a profile that commit 7266670 wrote. Its user
@@ -39,14 +41,14 @@ func openCompressedProfile(t *testing.T, path string) *Store {
 
 func TestOpenUpgradesReleasedProfile(t *testing.T) {
 	s := openReleasedProfile(t)
-	states := make(map[string]MessageState)
+	states := make(map[string]types.MessageState)
 	mustUpdate(t, s, func(tx *Tx) error {
 		return tx.ScanMessages(MessageFilter{}, func(message Message) error {
 			states[message.Text] = message.State
 			return nil
 		})
 	})
-	for text, expected := range map[string]MessageState{"delivered": MessageSubmitted, "delayed": MessageSubmitted, "incoming": MessageReceived, "queued": MessageQueued} {
+	for text, expected := range map[string]types.MessageState{"delivered": types.MessageStateSubmitted, "delayed": types.MessageStateSubmitted, "incoming": types.MessageStateReceived, "queued": types.MessageStateQueued} {
 		if states[text] != expected {
 			t.Errorf("message %q has state %q, expected %q", text, states[text], expected)
 		}

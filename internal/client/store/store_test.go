@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
 )
@@ -184,7 +185,7 @@ func TestMessageDeduplicationAndFilters(t *testing.T) {
 			{Contact: "A", MessageID: "1", Text: "first"},
 			{Contact: "A", MessageID: "1", Text: "duplicate"},
 			{Contact: "B", MessageID: "1", Text: "other-sender"},
-			{Contact: "A", MessageID: "2", Text: "own", Outgoing: true, State: MessageQueued},
+			{Contact: "A", MessageID: "2", Text: "own", Outgoing: true, State: types.MessageStateQueued},
 		} {
 			if _, inserted, err := tx.InsertMessage(message); err != nil || inserted == (message.Text == "duplicate") {
 				t.Errorf("%s: inserted = %t, error = %v", message.Text, inserted, err)

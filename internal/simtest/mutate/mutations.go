@@ -27,7 +27,7 @@ var mutations = []mutation{
 		{"format/keyupdate/eligibility.go", eligibleCondition, "OLD && !(MUTANT && candidate.LastSeen.Before(now.AddDate(-1, 0, 0)))"},
 	}},
 	{"updates-not-applied", "reach", "mutation-move", []edit{
-		{"client/contacts/merge.go", mergeCall, "if MUTANT && source == SourceUpdate { return contact, nil }\nOLD"},
+		{"client/contacts/merge.go", mergeCall, "if MUTANT && source == types.SourceUpdate { return contact, nil }\nOLD"},
 	}},
 	{"no-standby", "reach", "mutation-holder-dies", []edit{
 		{"client/announce/plan.go", "len(preferred) < 2", "OLD && !(MUTANT && len(preferred) == 1)"},
@@ -55,7 +55,7 @@ var mutations = []mutation{
 		{"format/cert/components.go", "case list.Version > c.relayList.Version:", "case list.Version > c.relayList.Version || MUTANT && list.Version > 0:"},
 	}},
 	{"chat-replaces-certificate", "no_regression", "mutation-reordered-list", []edit{
-		{"client/contacts/merge.go", mergeCall, "OLD\nif MUTANT && source == SourceChat { merged, changed = incoming, true }"},
+		{"client/contacts/merge.go", mergeCall, "OLD\nif MUTANT && source == types.SourceChat { merged, changed = incoming, true }"},
 	}},
 	{"old-addresses-stay-in-list", "no_regression", "mutation-move", []edit{
 		{"client/contacts/merge.go", "setAddresses(contact, list.Addresses)", "if MUTANT && !slices.Equal(list.Addresses, contact.Addresses) { list.Addresses = slices.Concat(list.Addresses, contact.Addresses) }\nOLD"},
