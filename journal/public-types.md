@@ -1,7 +1,7 @@
 # Public types that `go doc` can show
 
 **Problem.** `client` and `relay` were about 80 aliases of internal types. `go doc ./client Message` printed
-`type Message = chat.Message` and no field, and `go doc ./relay Server` no method. Each comment existed twice, and nine pairs had drifted apart.
+`type Message = chat.Message` and no field, and `go doc ./relay Server` no method. Each comment existed twice, and some had drifted apart.
 
 A type can be defined in a public package only if all code that uses it is in that package or imports it. But `client.Open` must
 import that code, and Go has no import cycles.

@@ -1,17 +1,20 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/terminal"
+	"example.org/vostok/internal/textfile"
 )
 
 func newSendCommand(app *application) *cobra.Command {
@@ -20,7 +23,7 @@ func newSendCommand(app *application) *cobra.Command {
 		return client.Draft{Contact: contact.Fingerprint}, formatContactName(contact), err
 	})
 	command.Short = "Send a message to a contact, named by name, address or fingerprint"
-	command.Example = "  vostok send Bob \"See you at eight\"\n  vostok send Bob \"The plan\" --file plan.pdf"
+	command.Example = "  vostok send Bob \"See you at eight\"\n  vostok send Bob \"The plan\" --file plan.pdf\n  vostok send Bob - < report.txt"
 	command.ValidArgsFunction = app.completeArguments(listContactNames)
 	return command
 }
@@ -31,7 +34,8 @@ func newDraftCommand(app *application, chatArgument string, findChat func(*clien
 	var filePaths []string
 	var idempotencyKey string
 	command := &cobra.Command{
-		Use: "send " + chatArgument + " TEXT",
+		Use:  "send " + chatArgument + " TEXT",
+		Long: "Send a message. If TEXT is -, read it from standard input. To send a TEXT that is or\nstarts with a hyphen, put -- before it.",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if len(filePaths) > 0 && len(arguments) == 1 {
 				return nil
@@ -48,6 +52,12 @@ func newDraftCommand(app *application, chatArgument string, findChat func(*clien
 			}
 			if len(arguments) > 1 {
 				draft.Text = arguments[1]
+			}
+			// After "--", a hyphen is text, so that a script can pass on whatever it has received.
+			if dashIndex := command.ArgsLenAtDash(); draft.Text == "-" && (dashIndex < 0 || dashIndex > 1) {
+				if draft.Text, err = readDraftText(command.Context(), app.stdin); err != nil {
+					return err
+				}
 			}
 			draft.IdempotencyKey = idempotencyKey
 			drafts, err := attachFiles(draft, filePaths)
@@ -135,6 +145,31 @@ func (app *application) warnOfUnreachedMembers(device *client.Client, groupID st
 		}
 	}
 	return err
+}
+
+// readDraftText returns the text of input with LF line ends, and without those at its end.
+func readDraftText(ctx context.Context, input io.Reader) (string, error) {
+	// UTF-16 and CRLF each double the size of a text.
+	const maxInputSize = 4*client.MaxTextSize + 8
+	var content []byte
+	done := make(chan error, 1)
+	go func() { // A read from a terminal cannot be cancelled.
+		var err error
+		content, err = io.ReadAll(io.LimitReader(input, maxInputSize+1))
+		done <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return "", context.Cause(ctx)
+	case err := <-done:
+		if err != nil {
+			return "", fmt.Errorf("read standard input: %w", err)
+		}
+	}
+	if len(content) > maxInputSize {
+		return "", addHint(fmt.Errorf("message text is larger than the limit of %d MiB", client.MaxTextSize>>20), "attach it with --file")
+	}
+	return strings.TrimRight(strings.ReplaceAll(string(textfile.Decode(content)), "\r\n", "\n"), "\n"), nil
 }
 
 // readDraftFile reads at most one byte beyond the limit, which SendDraft refuses.
