@@ -66,7 +66,9 @@ func (s *Server) wrapListener(set *services, service network.Service, attached n
 	case network.HTTPS:
 		return httpd.NewListener(socket, set.gate.LimitHandshakes(addMailProtocols(s.addChallenges(set.peers.BuildServerConfig()))))
 	}
-	return tls.NewListener(socket, set.gate.LimitHandshakes(s.tlsConfig))
+	config := set.gate.LimitHandshakes(s.tlsConfig)
+	config.DynamicRecordSizingDisabled = true // Each record is a system call, and wakes the client.
+	return tls.NewListener(socket, config)
 }
 
 func addMailProtocols(config *tls.Config) *tls.Config {

@@ -15,6 +15,7 @@ import (
 	"io"
 	"mime"
 	"mime/quotedprintable"
+	"slices"
 	"strings"
 	"time"
 
@@ -62,7 +63,7 @@ type Envelope struct {
 // Encode returns the RFC 5322 message. It is deterministic. Characters that a
 // Message-ID cannot hold are dropped.
 func (e Envelope) Encode() []byte {
-	packets := append(bytes.Join(e.KeyPackets, nil), e.Payload...)
+	packets := bytes.Join(append(slices.Clip(e.KeyPackets), e.Payload), nil)
 	output := make([]byte, 0, 640+len(packets)*7/5)
 	output = append(append(output, "From: <"...), e.From...)
 	output = e.Date.UTC().AppendFormat(append(output, ">\r\nDate: "...), time.RFC1123Z)

@@ -61,7 +61,10 @@ func matchInbox(pattern string) bool {
 
 // getStatus confirms that this node is current.
 func (s *session) getStatus() (status mailbox.Status, err error) {
-	err = s.Store.View(s.ctx, func(reader store.Reader) error {
+	if err := s.confirmLeadership(); err != nil {
+		return status, err
+	}
+	err = s.Store.ViewLocal(s.ctx, func(reader store.Reader) error {
 		if err := s.Accounts.CheckAccess(reader, s.owner); err != nil {
 			return err
 		}

@@ -255,6 +255,9 @@ func (s *session) scanSpan(reader store.Reader, indexes span, visit func(entry) 
 func (s *session) visitPages(spans []span, pageLength int, visit func(page []entry) error) error {
 	spans = slices.Clone(spans)
 	var page []entry
+	if len(spans) > 0 {
+		page = make([]entry, 0, min(pageLength, spans[0].end-spans[0].start))
+	}
 	for scannedCount := 0; len(spans) > 0; scannedCount += len(page) {
 		if page = page[:0]; scannedCount >= maxScanRows {
 			s.Gate.Throttle(s.ctx, 1)

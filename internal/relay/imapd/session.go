@@ -61,6 +61,8 @@ type session struct {
 	malformedCount int
 	// isAborted is set if the server, not the client, has ended a session with a selected mailbox.
 	isAborted bool
+	// confirmedReadCount is the connection's read count at the last confirmLeadership.
+	confirmedReadCount uint64
 	// rowCount counts the messages that were scanned since the last command.
 	rowCount int
 	// sentUIDs has the unfetched messages that were sent whole, and may not have arrived yet.
@@ -334,9 +336,18 @@ func formatNumber[Number ~int | ~int64 | ~uint32](number Number) string {
 }
 
 // confirmLeadership makes the reads that follow, and the reported changes, include every
-// write that any node has confirmed so far.
+// write that any node had confirmed when the current command arrived. Commands that
+// arrived together share one Raft round.
 func (s *session) confirmLeadership() error {
-	return s.Store.View(s.ctx, func(store.Reader) error { return nil })
+	readCount := s.conn.GetReadCount()
+	if readCount == s.confirmedReadCount {
+		return nil
+	}
+	err := s.Store.View(s.ctx, func(store.Reader) error { return nil })
+	if err == nil {
+		s.confirmedReadCount = readCount
+	}
+	return err
 }
 
 // scan reads without a Raft round. A scan that isLarge waits for its owner's turn.

@@ -19,17 +19,19 @@ import (
 // deposableLog is the log of a store that only reads.
 type deposableLog struct {
 	store.Log
-	isDeposed atomic.Bool
+	isDeposed    atomic.Bool
+	confirmCount atomic.Int32
 }
 
 func (l *deposableLog) Confirm(context.Context) error {
-	if l.isDeposed.Load() {
+	if l.confirmCount.Add(1); l.isDeposed.Load() {
 		return errors.New("another node leads")
 	}
 	return nil
 }
 
-func TestDeposedLeaderReportsNothingAboutTheMailbox(t *testing.T) {
+// connectToDeposableServer returns a connection that has selected the mailbox.
+func connectToDeposableServer(t *testing.T) (*testConnection, *deposableLog) {
 	f, log := mailboxtest.New(t, mailbox.Limits{}, alice), new(deposableLog)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -46,7 +48,21 @@ func TestDeposedLeaderReportsNothingAboutTheMailbox(t *testing.T) {
 			t.Error(err)
 		}
 	})
-	c := (&testServer{t: t, endpoint: listener.Addr().String()}).connect(loginCommand, "SELECT INBOX")
+	return (&testServer{t: t, endpoint: listener.Addr().String()}).connect(loginCommand, "SELECT INBOX"), log
+}
+
+func TestCommandsThatArriveTogetherShareOneConfirmation(t *testing.T) {
+	c, log := connectToDeposableServer(t)
+	log.confirmCount.Store(0)
+	c.expectReply("SELECT INBOX\r\nsecond NOOP\r\nthird UID FETCH 1:* FLAGS", "tag OK")
+	c.readThrough("third OK")
+	if count := log.confirmCount.Load(); count != 1 {
+		t.Errorf("three commands in one write took %d confirmations, expected 1", count)
+	}
+}
+
+func TestDeposedLeaderReportsNothingAboutTheMailbox(t *testing.T) {
+	c, log := connectToDeposableServer(t)
 	log.isDeposed.Store(true)
 	for _, command := range []string{"NOOP", "UID SEARCH ALL", `GETQUOTA ""`, "UID EXPUNGE 1", "XVOSTOK PUSH 1", "IDLE"} {
 		c.expectReply(command, "tag NO [UNAVAILABLE]")

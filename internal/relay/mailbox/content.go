@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 
 	"example.org/vostok/internal/address"
@@ -207,10 +206,13 @@ func (m *Message) formatDamageNotice() []byte {
 // deriveMessageID returns a slice's Message-ID, in the form of a random one.
 // Other recipients cannot predict it, because they never see the key packet.
 func (m *Message) deriveMessageID() string {
-	seed := sha256.Sum256(store.NewEncoder(1).PutBytes(m.keyPacket).PutString(string(m.owner)).
+	var buffer [256]byte
+	seed := sha256.Sum256(store.NewEncoder(1).MoveTo(buffer[:0]).PutBytes(m.keyPacket).PutString(string(m.owner)).
 		PutUint(uint64(m.UID)).PutTime(m.Received).Bytes())
-	return strings.ToLower(base32.StdEncoding.EncodeToString(seed[:])[:26]) + "@localhost"
+	return string(append(lowerCaseBase32.AppendEncode(buffer[:0], seed[:20])[:26], "@localhost"...))
 }
+
+var lowerCaseBase32 = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567")
 
 // ReadEnvelope returns a message that was read from the same reader in the form in
 // which it was delivered, or ErrDamaged. A slice stays sliced. A whole message

@@ -48,6 +48,7 @@ type Conn struct {
 	err          error
 	// hasInputEnded is set by io.EOF, after which the peer may still read.
 	hasInputEnded bool
+	readCount     uint64
 
 	// mutex guards the remaining fields against Wake. Only the owner writes stream
 	// and isWaiting.
@@ -156,6 +157,10 @@ func (c *Conn) CancelWake() {
 // HasBufferedInput reports whether a read would return without using the network.
 func (c *Conn) HasBufferedInput() bool { return c.input.Buffered() > 0 }
 
+// GetReadCount returns the number of reads from the network. While it stays the same, all
+// input that the caller consumes had arrived before.
+func (c *Conn) GetReadCount() uint64 { return c.readCount }
+
 // pollInput buffers the input that TLS has already taken from the network, and reports
 // whether there is any. It makes no system call.
 func (c *Conn) pollInput() bool {
@@ -207,7 +212,7 @@ type networkReader Conn
 
 func (r *networkReader) Read(buffer []byte) (count int, err error) {
 	c := (*Conn)(r)
-	if c.isWaiting {
+	if c.readCount++; c.isWaiting {
 		return c.getWatchedStream().Read(buffer)
 	}
 	if c.Flush(); c.err == nil {

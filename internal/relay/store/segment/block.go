@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -53,20 +54,32 @@ func ReadBlocks(id uint64, size, offset, length int64, read func(buffer []byte, 
 	}
 	index := offset / blockDataBytes
 	end := min(((offset+length-1)/blockDataBytes+1)*blockBytes, GetStoredSize(size))
-	stored := make([]byte, end-index*blockBytes)
+	var stored, data []byte
+	if storedBytes := end - index*blockBytes; length <= blockDataBytes {
+		buffer := shortRangeBuffers.Get().(*[2 * blockBytes]byte)
+		defer shortRangeBuffers.Put(buffer)
+		stored, data = buffer[:storedBytes], make([]byte, 0, length)
+	} else {
+		stored = make([]byte, storedBytes)
+		data = stored[:0]
+	}
 	if err := read(stored, index*blockBytes); err != nil {
 		return nil, err
 	}
-	data := stored[:0]
+	skippedBytes := offset % blockDataBytes
 	for block := range slices.Chunk(stored, blockBytes) {
 		if !isBlockIntact(id, uint64(index), block) {
 			return nil, fmt.Errorf("%w: block %d fails its checksum", ErrCorrupt, index)
 		}
-		data = append(data, block[:len(block)-checksumBytes]...)
+		part := block[skippedBytes : len(block)-checksumBytes]
+		data, skippedBytes = append(data, part[:min(len(part), int(length)-len(data))]...), 0
 		index++
 	}
-	return slices.Clip(data[offset%blockDataBytes:][:length]), nil
+	return slices.Clip(data), nil
 }
+
+// shortRangeBuffers holds the blocks of a range of up to blockDataBytes, such as a slice of an update.
+var shortRangeBuffers = sync.Pool{New: func() any { return new([2 * blockBytes]byte) }}
 
 // Location is where the blocks of a blob lie.
 type Location struct {
