@@ -13,34 +13,56 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/relay/relaytest"
 )
 
-// chat is an open connection of user 0 to submit on, and one of user 1 to receive on.
+// chat is an open connection of one user to submit on, and one of the next user to receive on.
 type chat struct {
 	submission, inbox device
-	message           []byte
+	sender, recipient address.Address
+	message           string
+	uidValidity       uint32
 	sentCount         int
 }
 
+// startChat connects user 0 and user 1.
 func (r *testRelay) startChat() *chat {
-	connection, err := r.network.DialTLS(r.b.Context(), domain, network.Submission)
+	c, err := r.connectChat(0)
 	requireNoError(r.b, err)
-	r.b.Cleanup(func() { connection.Close() })
-	c := &chat{submission: device{connection, bufio.NewReader(connection), new(int)}, message: relaytest.NewMail(r.b, formatAddress(0))}
-	response := base64.StdEncoding.EncodeToString([]byte("\x00" + formatAddress(0).String() + "\x00" + password))
-	c.inbox, err = r.connectDevice(1)
-	requireNoError(r.b, errors.Join(err, c.submission.exchange("EHLO client\r\nAUTH PLAIN "+response+"\r\n", "235 ", 0)))
-	requireNoError(r.b, c.inbox.exchange("tag XVOSTOK PUSH 1\r\n", "tag OK", 0))
 	return c
+}
+
+func (r *testRelay) connectChat(senderIndex int) (*chat, error) {
+	connection, err := r.network.DialTLS(r.b.Context(), domain, network.Submission)
+	if err != nil {
+		return nil, err
+	}
+	r.b.Cleanup(func() { connection.Close() })
+	c := &chat{submission: device{connection, bufio.NewReader(connection), new(int)}, sender: formatAddress(senderIndex), recipient: formatAddress(senderIndex + 1)}
+	if c.inbox, err = r.connectDevice(senderIndex + 1); err != nil {
+		return nil, err
+	}
+	c.message = string(relaytest.NewMail(r.b, c.sender))
+	if c.uidValidity, err = c.inbox.readUIDValidity(); err != nil {
+		return nil, err
+	}
+	response := base64.StdEncoding.EncodeToString([]byte("\x00" + c.sender.String() + "\x00" + password))
+	return c, errors.Join(c.submission.exchange("EHLO client\r\nAUTH PLAIN "+response+"\r\n", "235 ", 0), c.inbox.exchange("tag XVOSTOK PUSH 1\r\n", "tag OK", 0))
 }
 
 func (c *chat) formatTransaction() string {
 	c.sentCount++
-	data := strings.Replace(string(c.message), "Message-ID: <", fmt.Sprintf("Message-ID: <%d.", c.sentCount), 1)
-	return fmt.Sprintf("MAIL FROM:<%s>\r\nRCPT TO:<%s>\r\nBDAT %d LAST\r\n%s", formatAddress(0), formatAddress(1), len(data), data)
+	data := strings.Replace(c.message, "Message-ID: <", fmt.Sprintf("Message-ID: <%d.", c.sentCount), 1)
+	return fmt.Sprintf("MAIL FROM:<%s>\r\nRCPT TO:<%s>\r\nBDAT %d LAST\r\n%s", c.sender, c.recipient, len(data), data)
+}
+
+// acknowledgeMessages lets the relay delete all messages so far.
+func (c *chat) acknowledgeMessages() error {
+	body := fmt.Sprintf(`{"uid_validity":%d,"uid":%d}`, c.uidValidity, c.sentCount)
+	return c.inbox.exchange(fmt.Sprintf("tag XVOSTOK API PUT %sdevice-1 {%d+}\r\n%s\r\n", api.PathDevices, len(body), body), "tag OK", 0)
 }
 
 // sendMessage returns once the message has been pushed.
@@ -56,24 +78,69 @@ func BenchmarkChat(b *testing.B) {
 	}
 	r := startRelay(b, 2, 0)
 	c := r.startChat()
-	uidValidity := c.inbox.readUIDValidity(b)
-	requireNoError(b, c.inbox.exchange("tag XVOSTOK PUSH 1\r\n", "tag OK", 0))
 	r.reportCPU("cpu-µs/op", func() {
-		for index := range b.N {
-			body := fmt.Sprintf(`{"uid_validity":%d,"uid":%d}`, uidValidity, index+1)
-			requireNoError(b, c.sendMessage())
-			requireNoError(b, c.inbox.exchange(fmt.Sprintf("tag XVOSTOK API PUT %sdevice-1 {%d+}\r\n%s\r\n", api.PathDevices, len(body), body), "tag OK", 0))
+		for range b.N {
+			requireNoError(b, errors.Join(c.sendMessage(), c.acknowledgeMessages()))
 			time.Sleep(10 * time.Millisecond)
 		}
 	})
 	requireNoError(b, c.inbox.exchange("tag STATUS INBOX (MESSAGES)\r\ntag LOGOUT\r\n", "(MESSAGES 0)", 0))
 }
 
-func (d device) readUIDValidity(b *testing.B) (uidValidity uint32) {
-	requireNoError(b, d.exchange("tag SELECT INBOX\r\n", " RECENT", 0))
-	_, err := fmt.Fscanf(d.reader, "* OK [UIDVALIDITY %d]", &uidValidity)
-	requireNoError(b, errors.Join(err, d.exchange("", "tag OK", 0)))
-	return uidValidity
+func (d device) readUIDValidity() (uidValidity uint32, err error) {
+	if err := d.exchange("tag SELECT INBOX\r\n", " RECENT", 0); err != nil {
+		return 0, err
+	}
+	_, err = fmt.Fscanf(d.reader, "* OK [UIDVALIDITY %d]", &uidValidity)
+	return uidValidity, errors.Join(err, d.exchange("", "tag OK", 0))
+}
+
+// BenchmarkChatThroughput sends b.N messages in closed loops, one for each pair of users. Each
+// message is submitted, pushed and acknowledged. CPU time is that of all nodes.
+func BenchmarkChatThroughput(b *testing.B) {
+	for _, replicated := range [][]string{nil, {domain}} {
+		for _, pairCount := range []int{64, 512, 2048} {
+			b.Run(fmt.Sprintf("nodes=%d/pairs=%d", 1+2*len(replicated), pairCount), func(b *testing.B) {
+				if b.N > 1 { // The harness's trial run has one iteration.
+					startRelay(b, 2*pairCount, 0, replicated...).measureChatThroughput(pairCount)
+				}
+			})
+		}
+	}
+}
+
+func (r *testRelay) measureChatThroughput(pairCount int) {
+	b, chats := r.b, make([]*chat, pairCount)
+	var setup, loops errgroup.Group
+	setup.SetLimit(32)
+	for index := range chats {
+		setup.Go(func() (err error) {
+			chats[index], err = r.connectChat(2 * index)
+			return err
+		})
+	}
+	requireNoError(b, setup.Wait())
+	latencies := make([]time.Duration, b.N)
+	var startedCount atomic.Int64
+	b.ResetTimer()
+	r.reportCPU("cpu-µs/op", func() {
+		for _, c := range chats {
+			loops.Go(func() (err error) {
+				for index := startedCount.Add(1) - 1; index < int64(b.N) && err == nil; index = startedCount.Add(1) - 1 {
+					start := time.Now()
+					err = c.sendMessage()
+					latencies[index] = time.Since(start)
+					err = errors.Join(err, c.acknowledgeMessages())
+				}
+				return err
+			})
+		}
+		requireNoError(b, loops.Wait())
+	})
+	b.StopTimer()
+	slices.Sort(latencies)
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "messages/s")
+	b.ReportMetric(latencies[b.N*99/100].Seconds()*1000, "p99-ms")
 }
 
 // BenchmarkPipelinedSubmission submits b.N messages on one connection without waiting.

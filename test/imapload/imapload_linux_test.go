@@ -92,6 +92,10 @@ func startRelay(b *testing.B, accountCount, updateCount int, replicated ...strin
 func seedStore(ctx context.Context, database *store.Store, accountCount, updateCount int) error {
 	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: domain})
 	mailboxes := mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})
+	// Load marks the store as current. The relay would otherwise take its journal for one of store format 3.
+	if err := mailboxes.Load(ctx); err != nil {
+		return err
+	}
 	const batchSize = 1000
 	repeat := func(count int, step func(tx *store.Tx, index int) error) (err error) {
 		for first := 0; first < count && err == nil; first += batchSize {

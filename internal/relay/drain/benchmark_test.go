@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/governor"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/envelope"
@@ -106,6 +107,7 @@ func (r *largeRelay) requireNoError(err error) {
 
 func openLargeRelay(b *testing.B) *largeRelay {
 	r := &largeRelay{b: b, directory: b.TempDir()}
+	go governor.Run(b.Context()) // The peak memory depends on its settings of the garbage collector.
 	r.start()
 	b.Cleanup(func() { r.stop() })
 	r.runForEachMover(b.N, func(mover int) error {
@@ -175,6 +177,7 @@ func (r *largeRelay) buildUpdate(mover, recipientCount int) envelope.Envelope {
 	}
 	for range recipientCount {
 		update.Recipients = append(update.Recipients, buildOwner(rand.IntN(r.b.N)))
+		update.DeliveryIDs = append(update.DeliveryIDs, api.DeliveryID(binary.BigEndian.AppendUint64(nil, rand.Uint64()|1)))
 	}
 	return update
 }
