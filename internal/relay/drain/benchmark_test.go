@@ -32,7 +32,7 @@ import (
 const (
 	recipientsPerMover = 70
 	forwardsPerMover   = 16
-	workerCount        = 16
+	workerCount        = 256
 )
 
 // BenchmarkLargeRelay measures the store of the two kinds of large relay in a
