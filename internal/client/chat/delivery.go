@@ -9,16 +9,16 @@ import (
 
 // addDeliveryStates sets Delivery and DeliveryReason of those messages that are in MessageStateSubmitted.
 func addDeliveryStates(tx *store.Tx, messages []types.Message) error {
-	var firstID, lastID int64
+	var submittedIDs []int64
 	for index := range messages {
 		if message := &messages[index]; message.State == types.MessageStateSubmitted {
-			firstID, lastID = min(cmp.Or(firstID, message.ID), message.ID), max(lastID, message.ID)
+			submittedIDs = append(submittedIDs, message.ID)
 		}
 	}
-	if lastID == 0 {
+	if len(submittedIDs) == 0 {
 		return nil
 	}
-	summaries, err := tx.ListUnconfirmedSummaries(firstID, lastID)
+	summaries, err := tx.ListUnconfirmedSummaries(submittedIDs)
 	for index := range messages {
 		message := &messages[index]
 		switch summary := summaries[message.ID]; {

@@ -90,6 +90,9 @@ func (tx *Tx) ListSuccessors(message Message, window time.Duration) ([]Message, 
 // RaiseSortTime stores the SortAt of message, unless the stored one is as late.
 func (tx *Tx) RaiseSortTime(message Message) (isRaised bool, err error) {
 	_, isRaised, err = getRow(tx, decodeColumn[int64], "UPDATE messages SET sort_at = ?1 WHERE id = ?2 AND sort_at < ?1 RETURNING id", encodeTime(message.SortAt), message.ID)
+	if isRaised {
+		tx.scheduleReindex(message.ID)
+	}
 	return isRaised, err
 }
 
@@ -101,17 +104,23 @@ func (tx *Tx) ListRecipients(message int64) ([]cert.Fingerprint, error) {
 // SetMessageContent stores the Text and Details of message.
 func (tx *Tx) SetMessageContent(message Message) error {
 	details, err := message.Details.encode()
-	if err == nil {
-		_, err = tx.execute("UPDATE messages SET text = ?, details = ? WHERE id = ?", message.Text, details, message.ID)
+	if err != nil {
+		return err
 	}
+	return tx.updateContent(message.ID, "text = ?, details = ?", message.Text, details)
+}
+
+// updateContent applies assignments, with their arguments, to one row and to the search index.
+func (tx *Tx) updateContent(messageID int64, assignments string, arguments ...any) error {
+	tx.scheduleReindex(messageID)
+	_, err := tx.execute("UPDATE messages SET "+assignments+" WHERE id = ?", append(arguments, messageID)...)
 	return err
 }
 
 // ConvertToAmendment stores the Kind, Target, Text and ExpiresAt of message.
 func (tx *Tx) ConvertToAmendment(message Message) error {
-	_, err := tx.execute("UPDATE messages SET kind = ?, target = ?, text = ?, expires_at = ? WHERE id = ?",
-		int(message.Kind), message.Target, message.Text, encodeTime(message.ExpiresAt), message.ID)
-	return err
+	return tx.updateContent(message.ID, "kind = ?, target = ?, text = ?, expires_at = ?",
+		int(message.Kind), message.Target, message.Text, encodeTime(message.ExpiresAt))
 }
 
 // TombstoneMessage erases the content of a message and keeps its deduplication key.
@@ -119,7 +128,7 @@ func (tx *Tx) TombstoneMessage(message Message) error {
 	if message.Outgoing {
 		tx.Notify(TopicOutgoing)
 	}
-	_, err := tx.execute("UPDATE messages SET kind = ?, text = '', details = '', target = '', expires_at = 0 WHERE id = ?", int(KindTombstone), message.ID)
+	err := tx.updateContent(message.ID, "kind = ?, text = '', details = '', target = '', expires_at = 0", int(KindTombstone))
 	if err == nil {
 		_, err = tx.execute("DELETE FROM attachments WHERE message = ?", message.ID)
 	}

@@ -3,9 +3,6 @@ package store
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
-	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -139,30 +136,6 @@ func (d MessageDetails) encode() (string, error) {
 	return strings.TrimPrefix(string(encoded), "{}"), err
 }
 
-// MessageFilter selects messages of KindShown. The zero value selects all.
-type MessageFilter struct {
-	// Contact, if not empty, selects the one-to-one chat with a contact.
-	Contact cert.Fingerprint
-	// Group, if not empty, selects the messages of a group.
-	Group        string
-	IncomingOnly bool
-	// AfterID selects the messages with a greater ID.
-	AfterID int64
-	// BeforeID, if positive, selects the messages with a smaller ID.
-	BeforeID int64
-	// Limit, if positive, selects only that many of the newest matches, or of the
-	// oldest with OldestFirst.
-	Limit       int
-	OldestFirst bool
-	// SenderOrder orders by SortAt instead of ID.
-	SenderOrder bool
-	// Search, if not empty, selects the messages whose text or file name contains it
-	// in any letter case.
-	Search string
-	// Now, unless zero, leaves out the messages that have expired by then.
-	Now time.Time
-}
-
 // newMessageDecoder returns a decoder that reuses its destinations for all rows,
 // and gives them the types that database/sql assigns without reflection.
 func newMessageDecoder() func(rowScanner) (Message, error) {
@@ -195,11 +168,15 @@ func (tx *Tx) InsertMessage(message Message) (id int64, inserted bool, err error
 	if err != nil {
 		return 0, false, err
 	}
-	return getRow(tx, decodeColumn[int64],
+	id, inserted, err = getRow(tx, decodeColumn[int64],
 		"INSERT INTO messages ("+messageColumns+") VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING RETURNING id",
 		message.Contact.String(), message.Outgoing, message.MessageID, string(message.State), message.Failure,
 		message.From.String(), encodeTime(message.SentAt), encodeTime(message.StoredAt), message.Text, message.Group, details,
 		int(message.Kind), message.Target, cmp.Or(encodeTime(message.SortAt), encodeTime(message.StoredAt)), encodeTime(message.ExpiresAt))
+	if inserted {
+		tx.scheduleReindex(id)
+	}
+	return id, inserted, err
 }
 
 // GetMessage returns the message with the given ID.
@@ -245,66 +222,4 @@ func (tx *Tx) SetSubmissionResult(message Message) error {
 	_, err := tx.execute("UPDATE messages SET state = ?, failure = ?, from_address = ? WHERE id = ?",
 		string(message.State), message.Failure, message.From.String(), message.ID)
 	return err
-}
-
-// errLimitReached ends a scan early.
-var errLimitReached = errors.New("limit reached")
-
-// ScanMessages calls visit for each message that filter selects, newest first
-// unless filter.OldestFirst is set.
-func (tx *Tx) ScanMessages(filter MessageFilter, visit func(Message) error) error {
-	if filter.BeforeID <= 0 {
-		filter.BeforeID = math.MaxInt64
-	}
-	query := "SELECT id, " + messageColumns + " FROM messages WHERE id > ? AND id < ? AND kind = 0 AND (expires_at = 0 OR expires_at > ?)"
-	arguments := []any{filter.AfterID, filter.BeforeID, encodeTime(filter.Now)}
-	if filter.Contact != "" {
-		query += " AND contact = ? AND group_id = ''"
-		arguments = append(arguments, filter.Contact.String())
-	}
-	if filter.Group != "" {
-		query += " AND group_id = ? AND group_id != ''"
-		arguments = append(arguments, filter.Group)
-	}
-	if filter.IncomingOnly {
-		query += " AND NOT outgoing"
-	}
-	order := "id DESC"
-	if filter.SenderOrder {
-		order = "sort_at DESC, stamp DESC, sent_at DESC, id DESC"
-		if chat := cmp.Or(filter.Group, filter.Contact.String()); chat != "" {
-			query = strings.Replace(query, " WHERE", " INDEXED BY messages_in_order WHERE", 1) + " AND chat = ?"
-			arguments = append(arguments, chat)
-		}
-	}
-	if filter.OldestFirst {
-		order = strings.ReplaceAll(order, " DESC", "")
-	}
-	// SQLite folds the letter case of ASCII only.
-	search, count := FoldCase(filter.Search), 0
-	err := scanRows(tx, newMessageDecoder(), func(message Message) error {
-		if search != "" && !message.contains(search) {
-			return nil
-		}
-		if err := visit(message); err != nil {
-			return err
-		}
-		if count++; count == filter.Limit {
-			return errLimitReached
-		}
-		return nil
-	}, query+" ORDER BY "+order, arguments...)
-	if errors.Is(err, errLimitReached) {
-		return nil
-	}
-	return err
-}
-
-// FoldCase maps all letter cases of text to one. Lower case alone keeps variants such as the final sigma apart.
-func FoldCase(text string) string { return strings.ToLower(strings.ToUpper(text)) }
-
-func (m Message) contains(foldedText string) bool {
-	return strings.Contains(FoldCase(m.Text), foldedText) || slices.ContainsFunc(m.Details.Attachments, func(attachment types.Attachment) bool {
-		return strings.Contains(FoldCase(attachment.Name), foldedText)
-	})
 }

@@ -37,7 +37,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 // revisions has the steps within schemaVersion, which follow the migrations. Commit e8142287 wrote
 // that version with none of them. A profile stores how many it has had, so only append to the list.
 var revisions = []func(*Tx) error{
-	// One step per line.
+	migrateSearchIndex,
 }
 
 // revisionStateName is the state whose Format is the number of applied revisions.

@@ -100,6 +100,7 @@ CREATE TABLE messages (
 	details      TEXT NOT NULL DEFAULT '', kind INTEGER NOT NULL DEFAULT 0, target TEXT NOT NULL DEFAULT '', sort_at INTEGER NOT NULL DEFAULT 0, expires_at INTEGER NOT NULL DEFAULT 0, chat TEXT GENERATED ALWAYS AS (iif(group_id != '', group_id, contact)), stamp INTEGER GENERATED ALWAYS AS (iif(details != '', coalesce(details ->> 'stamp', 0), 0)),
 	UNIQUE (message_id, contact, outgoing)
 ) STRICT;
+CREATE INDEX all_messages_in_order ON messages (sort_at, stamp, sent_at) WHERE kind = 0;
 CREATE INDEX expiring_messages ON messages (expires_at) WHERE expires_at != 0;
 CREATE INDEX messages_by_author ON messages (chat, contact, outgoing, sent_at);
 CREATE INDEX messages_by_contact ON messages (contact);
@@ -115,6 +116,13 @@ CREATE TABLE relays (
 	problem       TEXT NOT NULL,
 	waited_at     INTEGER NOT NULL,
 	epoch         TEXT NOT NULL) STRICT, WITHOUT ROWID;
+CREATE TABLE search_blocks (
+	block       INTEGER PRIMARY KEY,
+	min_sort_at INTEGER NOT NULL,
+	max_sort_at INTEGER NOT NULL,
+	guard       BLOB NOT NULL DEFAULT (zeroblob(4096)),
+	content     BLOB NOT NULL
+) STRICT;
 CREATE TABLE sibling_requests (
 	id     INTEGER PRIMARY KEY AUTOINCREMENT,
 	device TEXT NOT NULL,

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"database/sql"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"strings"
@@ -22,6 +23,8 @@ type Tx struct {
 	hasWritten      bool
 	failure         error
 	readRowCount    int
+	// unindexedMessageIDs has the rows whose changes the search index lacks.
+	unindexedMessageIDs []int64
 }
 
 // GetReadRowCount returns the number of rows that the queries of tx have returned.
@@ -165,6 +168,12 @@ func decodeTime(milliseconds int64) time.Time {
 		return time.Time{}
 	}
 	return time.UnixMilli(min(max(milliseconds, minTime), maxTime)).UTC()
+}
+
+// encodeList returns the argument for json_each.
+func encodeList[Value int64 | string](values []Value) string {
+	encoded, _ := json.Marshal(values) // It cannot fail for these types.
+	return string(encoded)
 }
 
 // encodeAddresses joins addresses with spaces, which no address contains.
