@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"example.org/vostok/internal/network"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/relay"
 )
 
 // The users' relays. offlineDomain is down before the upgrade, so that mail for it is queued.
@@ -30,7 +30,12 @@ type release struct {
 	variable string
 }
 
-var releases = []release{{"7266670", "VOSTOK_PREVIOUS_BINARY"}, {"dcdf494", "VOSTOK_DCDF494_BINARY"}, {"8252bf8", "VOSTOK_8252BF8_BINARY"}}
+var releases = []release{
+	{"7266670", "VOSTOK_PREVIOUS_BINARY"},
+	{"dcdf494", "VOSTOK_DCDF494_BINARY"},
+	{"8252bf8", "VOSTOK_8252BF8_BINARY"},
+	{"e8142287", "VOSTOK_E8142287_BINARY"},
+}
 
 // hasBackupsAndDeletions reports whether the client has backup, message delete and contact delete.
 func (r release) hasBackupsAndDeletions() bool { return r != releases[0] }
@@ -108,7 +113,7 @@ func (u *upgradeTest) createUser(name, domain string) *profile {
 	return created
 }
 
-func (u *upgradeTest) getRelayStatus(domain string) (status server.Status) {
+func (u *upgradeTest) getRelayStatus(domain string) (status relay.Status) {
 	// The command fails while the relay reports a problem, such as an unreachable destination.
 	output, _ := runProgram(u.t, u.program, nil, "relay", "status", "--json", "--dir", filepath.Join(u.directory, domain))
 	requireNoError(u.t, json.Unmarshal(output, &status))

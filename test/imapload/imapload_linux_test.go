@@ -25,10 +25,10 @@ import (
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
-	"example.org/vostok/internal/relay/server"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -71,7 +71,7 @@ type testRelay struct {
 func startRelay(b *testing.B, accountCount, updateCount int, replicated ...string) *testRelay {
 	processes, err := localnet.Create(b.Context(), localnet.Options{
 		Directory: b.TempDir(), Executable: executable, Domains: []string{domain}, Replicated: replicated,
-		Seed: func(ctx context.Context, config server.Config) error {
+		Seed: func(ctx context.Context, config relay.Config) error {
 			database, err := store.Open(filepath.Join(config.Directory, "store"), store.Options{})
 			if err != nil {
 				return err
@@ -92,6 +92,10 @@ func startRelay(b *testing.B, accountCount, updateCount int, replicated ...strin
 func seedStore(ctx context.Context, database *store.Store, accountCount, updateCount int) error {
 	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: domain})
 	mailboxes := mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})
+	// Load marks the store as current. The relay would otherwise take its journal for one of store format 3.
+	if err := mailboxes.Load(ctx); err != nil {
+		return err
+	}
 	const batchSize = 1000
 	repeat := func(count int, step func(tx *store.Tx, index int) error) (err error) {
 		for first := 0; first < count && err == nil; first += batchSize {

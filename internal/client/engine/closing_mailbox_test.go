@@ -6,15 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/relay"
 )
 
 func TestFailuresAfterTheLoginGiveUpNoClosingMailbox(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "last", chat.MessageStateSubmitted)
+	alice.sendText(bob, "last", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	login := bob.getFirstLogin()
 	closing := store.Mailbox{Address: login.Address, Password: login.Password, Draining: true, Closing: true}
@@ -38,25 +38,25 @@ func TestFailuresAfterTheLoginGiveUpNoClosingMailbox(t *testing.T) {
 func TestAddressThatWasSuspendedFor30DaysIsFetched(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	former := bob.getFirstLogin().Address
-	applyAction := func(action server.AccountAction) {
-		_, err := relays.Server(1).ManageAccount(t.Context(), server.AccountRequest{Address: former.String(), Action: action})
+	applyAction := func(action relay.AccountAction) {
+		_, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: action})
 		requireNoError(t, err)
 	}
-	applyAction(server.AccountSuspend)
-	alice.sendText(bob, "during the suspension", chat.MessageStateSubmitted)
+	applyAction(relay.AccountSuspend)
+	alice.sendText(bob, "during the suspension", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	bob.moveTo(2)
 	for range 8 {
 		relays.Clock().Jump(6 * 24 * time.Hour)
 		syncDevices(bob)
 	}
-	applyAction(server.AccountResume)
+	applyAction(relay.AccountResume)
 	bob.syncAndExpectInbox("during the suspension")
 }
 
 func TestClosingMailboxOnADeadRelayIsTriedWithBackoffUntilItReturns(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	alice.sendText(bob, "last", chat.MessageStateSubmitted)
+	alice.sendText(bob, "last", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	relays.Stop(1)
 	login := bob.getFirstLogin()

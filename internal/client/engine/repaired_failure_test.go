@@ -4,31 +4,31 @@ import (
 	"testing"
 	"time"
 
-	"example.org/vostok/internal/client/chat"
-	"example.org/vostok/internal/relay/server"
+	"example.org/vostok/client/types"
+	"example.org/vostok/relay"
 )
 
 func TestBlockClearsAFailureThatASiblingHasRepaired(t *testing.T) {
 	relays, laptop, bob := startChat(t, 2)
 	phone := laptop.linkSibling()
-	request := server.AccountRequest{Action: server.AccountBan, Address: bob.getFirstLogin().Address.String()}
+	request := relay.AccountRequest{Action: relay.AccountBan, Address: bob.getFirstLogin().Address.String()}
 	_, err := relays.Server(1).ManageAccount(t.Context(), request)
 	requireNoError(t, err)
-	laptop.sendDraft(chat.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	laptop.sendDraft(types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	relays.WaitUntil("the refusal", func() bool {
 		syncInTurn(laptop, phone)
-		return len(listEvents[chat.MessageFailed](laptop)) > 0 && len(listEvents[chat.MessageFailed](phone)) > 0
+		return len(listEvents[types.MessageFailed](laptop)) > 0 && len(listEvents[types.MessageFailed](phone)) > 0
 	})
-	request.Action = server.AccountResume
+	request.Action = relay.AccountResume
 	_, err = relays.Server(1).ManageAccount(t.Context(), request)
 	requireNoError(t, err)
 	relays.Clock().Jump(15 * time.Minute)
 	bob.syncUntilInbox([]*testDevice{phone}, "1")
 	requireNoError(t, laptop.Block(bob.Fingerprint()))
 	syncInTurn(laptop, phone, laptop)
-	messages, err := laptop.ListMessages(chat.MessageQuery{Contact: bob.Fingerprint()})
+	messages, err := laptop.ListMessages(types.MessageQuery{Contact: bob.Fingerprint()})
 	requireNoError(t, err)
-	if messages[0].State != chat.MessageStateSubmitted {
+	if messages[0].State != types.MessageStateSubmitted {
 		t.Errorf("the delivered message is %s", messages[0].State)
 	}
 }
