@@ -192,13 +192,19 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 	return plan
 }
 
-// PlanFirstRelease returns the Revision and Skip that the first upload of a version has,
-// unless holders report more to skip.
-func PlanFirstRelease(contacts []Contact, tagger *release.Tagger) Step {
-	blocked := slices.DeleteFunc(slices.Clone(contacts), func(contact Contact) bool { return !contact.isExcluded() })
-	skip := NewBook(blocked, tagger, account.Release{}, time.Time{}).blocked
+// PlanFirstRelease returns the Revision, Skip and Replaced that the first upload of a version has, unless
+// holders report more to skip. That record precedes the upload, so it omits the contacts' former addresses
+// if a holder of an earlier version could discard them while no holder has their successors.
+func (a *Account) PlanFirstRelease(book *Book, timers Timers) Step {
+	var first Assessment
+	if len(a.ListRecentVersions(timers)) == 1 {
+		for _, contact := range book.eligible {
+			first.replaceFormerAddresses(contact, nil, nil, release.MaxTags-len(book.blocked))
+		}
+	}
+	skip := release.NewTagSet(slices.Concat(book.blocked, first.replaced))
 	skip = skip[:min(len(skip), release.MaxTags)]
-	return Step{Revision: uint32(len(skip)), Skip: skip}
+	return Step{Revision: uint32(len(skip)), Skip: skip, Replaced: release.NewTagSet(first.replaced)}
 }
 
 // listSkipLists returns the published list and that of each holder, whether or not it still answers.

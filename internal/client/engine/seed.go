@@ -44,6 +44,8 @@ type SeedContact struct {
 	Name        string
 	LastSeen    time.Time
 	Blocked     bool
+	// FormerAddresses are those that the contact has left.
+	FormerAddresses []profile.Address
 }
 
 // Seed creates a profile for accounts that exist already, in one transaction
@@ -67,7 +69,7 @@ func Seed(directory string, content SeedProfile, options types.Options) (*Client
 		for _, seed := range content.Contacts {
 			contact := store.Contact{
 				Fingerprint: seed.Fingerprint, Certificate: seed.Certificate, Addresses: seed.List.Addresses, Version: seed.List.Version,
-				Name: seed.Name, LastSeen: seed.LastSeen, Blocked: seed.Blocked,
+				Name: seed.Name, LastSeen: seed.LastSeen, Blocked: seed.Blocked, FormerAddresses: seed.FormerAddresses,
 			}
 			if err := tx.PutContact(contact); err != nil {
 				return err

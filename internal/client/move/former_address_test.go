@@ -104,3 +104,35 @@ func TestFurtherChangeDelaysNoRedirect(t *testing.T) {
 		t.Run(name, func(t *testing.T) { runStrictly(t, schedule, simtest.Options{}) })
 	}
 }
+
+// A second release record would cost each record relay another write, and the holder a full round.
+func TestMovedContactCostsNoSecondReleaseRecord(t *testing.T) {
+	f := &upgradeFixture{Network: relaytest.Start(t, 4, relaytest.Options{}), t: t}
+	createClient := func() *engine.Client {
+		created, err := engine.Create(t.Context(), t.TempDir(), f.Domain(0), profile.Options{Network: f.Network.Network()})
+		f.requireSuccess(err)
+		t.Cleanup(func() { f.requireSuccess(created.Close()) })
+		return created
+	}
+	contact, mover := createClient(), createClient()
+	importContact := func() {
+		card, err := contact.ExportContact()
+		f.requireSuccess(err)
+		_, err = mover.ImportContacts(bytes.NewReader(card))
+		f.requireSuccess(err)
+	}
+	importContact()
+	_, err := contact.Move(t.Context(), f.Domain(2), move.Options{})
+	f.requireSuccess(err)
+	importContact()
+	moved, err := mover.Move(t.Context(), f.Domain(1), move.Options{})
+	f.requireSuccess(err)
+
+	stored, err := mover.Records.ReadAccount()
+	f.requireSuccess(err)
+	login, _ := stored.State.FindCredentials(moved.Address)
+	list, err := f.API().ListUploads(t.Context(), login, false)
+	if f.requireSuccess(err); len(list.Uploads[0].Replaced) != 1 || list.Uploads[0].Revision != 1 {
+		t.Errorf("the holder has %+v, expected one replaced address in revision 1", list.Uploads[0])
+	}
+}

@@ -362,7 +362,8 @@ func (p *pass) attachRecords(ctx context.Context, changed *announce.Account) err
 	if err != nil {
 		return err
 	}
-	first := announce.PlanFirstRelease(contacts, p.deriveKeys(changed).newTagger())
+	book := announce.NewBook(changed.CorrectContactAges(contacts, p.Clock.Now()), p.deriveKeys(changed).newTagger(), changed.State.GetRelease(), changed.State.GetLatestListTime())
+	first := changed.PlanFirstRelease(book, p.GetTimers())
 	upload, err := p.newUpload(changed, first)
 	if err == nil {
 		p.proxy.AttachWrite(changed.State.ListRecordRelays(), upload.ReleaseKey, upload.Release)

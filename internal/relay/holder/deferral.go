@@ -36,7 +36,7 @@ func (r *round) applyNewerUpload(newer *upload) {
 		opened, _ := r.openRecord(r.upload.releaseKey, &newer.sealedRelease)
 		replaced = opened.release.Replaced
 	}
-	r.applyNewerSkip(newer.version, newer.skip, replaced)
+	r.applyNewerSkip(newer.version, newer.skip, replaced, true)
 	r.known.newerDelivered = r.known.newerDelivered.Union(newer.delivered)
 	if newer.holdEnd.Sub(r.upload.holdEnd) <= StandbyDelay {
 		// It is on the same disk and due as soon.
@@ -53,7 +53,7 @@ func (r *round) applyNewerRelease(content release.Release) {
 			r.addNewerVersion(newer.Version, newerVersion{progressKey: newer.ProgressKey, holdEnd: holdEnd})
 		}
 	}
-	r.applyNewerSkip(content.Version, content.Skip, content.Replaced)
+	r.applyNewerSkip(content.Version, content.Skip, content.Replaced, len(content.Earlier) > 0)
 }
 
 // computeDueDistance returns how much later than own the version newer is due. Without
@@ -79,9 +79,10 @@ func (r *round) addNewerVersion(version uint32, newer newerVersion) {
 }
 
 // applyNewerSkip spares the addresses that a later burst has replaced. Their contacts are
-// owed this version before that burst's hold ends.
-func (r *round) applyNewerSkip(version uint32, skip, replaced release.TagSet) {
-	if newer := r.memory.newer[version]; newer.holdEnd.Sub(r.upload.holdEnd) > StandbyDelay {
+// owed this version before that burst's hold ends. It also spares them unless hasSuccessors: a device
+// that knows no earlier version publishes them before it has uploaded their successors.
+func (r *round) applyNewerSkip(version uint32, skip, replaced release.TagSet, hasSuccessors bool) {
+	if newer := r.memory.newer[version]; !hasSuccessors || newer.holdEnd.Sub(r.upload.holdEnd) > StandbyDelay {
 		newer.replaced, skip = replaced, skip.Subtract(replaced)
 		r.memory.newer[version] = newer
 	}

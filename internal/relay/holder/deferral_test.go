@@ -40,3 +40,22 @@ func TestOutageOfAContactsRelayDoesNotUseUpTheDeferral(t *testing.T) {
 	}
 	m.requireOneDelivery(2)
 }
+
+// A sibling that has missed version 1 publishes version 2 without a former address, and dies before its upload.
+func TestFormerAddressIsKeptUntilItsSuccessorIsUploaded(t *testing.T) {
+	m := newModel(t, 0)
+	m.addVersion(1, modelStart, true)
+	progressKey := record.NewSigner(newModelUpload(t, 2, 0, modelStart).progressSeed).Key()
+	newer := release.Reference{Version: 2, ProgressKey: progressKey, DueAt: uint32(modelStart.Unix())}
+	sealed, err := release.Release{Reference: newer, Revision: 1, Skip: release.TagSet{1}, Replaced: release.TagSet{1}}.Seal(modelSigner, [32]byte{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, domain := range modelRelays {
+		m.records[domain][modelSigner.Key()] = sealed
+	}
+	for m.now.Sub(modelStart) < 20*time.Minute {
+		m.runInterval()
+	}
+	m.requireOneDelivery(1)
+}

@@ -127,12 +127,13 @@ func (h *Host) seedProfile(id DeviceID) error {
 			return err
 		}
 		profile.Contacts = append(profile.Contacts, engine.SeedContact{
-			Fingerprint: certificate.fingerprint,
-			Certificate: certificate.data,
-			List:        h.users.GetInitialList(contact),
-			Name:        formatUserName(contact),
-			LastSeen:    h.settings.SeedTime.Add(-h.users.GetContactAge(user, contact)),
-			Blocked:     h.users.IsBlocked(user, contact),
+			Fingerprint:     certificate.fingerprint,
+			Certificate:     certificate.data,
+			List:            h.users.GetInitialList(contact),
+			Name:            formatUserName(contact),
+			LastSeen:        h.settings.SeedTime.Add(-h.users.GetContactAge(user, contact)),
+			Blocked:         h.users.IsBlocked(user, contact),
+			FormerAddresses: h.users.ListFormerAddresses(contact),
 		})
 	}
 	seeded, err := engine.Seed(h.settings.GetProfileDirectory(id), profile, client.Options{Name: formatUserName(user), Network: h.network})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
 )
 
@@ -38,6 +39,14 @@ func (p *Population) ListRecordRelays(user int) []string {
 		}
 	}
 	return domains
+}
+
+// ListFormerAddresses returns the addresses that the user has left before the run. Their relay is gone.
+func (p *Population) ListFormerAddresses(user int) []address.Address {
+	if p.source.drawUniform(purposeFormerAddress, user, 0) >= p.scenario.Contacts.MovedShare {
+		return nil
+	}
+	return []address.Address{address.Address(p.ListAccounts(user)[0].Address.Local() + "@former.test")}
 }
 
 // GetInitialList returns the user's relay list at the start of the run.

@@ -34,6 +34,7 @@ const (
 	purposeMoverPair
 	purposeRecordRelay
 	purposeChatFile
+	purposeFormerAddress
 )
 
 // source yields random values that depend only on the seed and the arguments.

@@ -107,6 +107,8 @@ type Contacts struct {
 	StaleShare float64 `toml:"stale_share"`
 	// BlockedShare is the share of contacts that a user has blocked.
 	BlockedShare float64 `toml:"blocked_share"`
+	// MovedShare is the share of users whose contacts also know a former address.
+	MovedShare float64 `toml:"moved_share"`
 }
 
 // Hubs describes accounts that very many users have as a contact.

@@ -138,6 +138,7 @@ func (s *Scenario) validateContacts(v *validator) {
 	v.requireShare("contacts.same_relay_share", contacts.SameRelayShare)
 	v.requireShare("contacts.stale_share", contacts.StaleShare)
 	v.requireShare("contacts.blocked_share", contacts.BlockedShare)
+	v.requireShare("contacts.moved_share", contacts.MovedShare)
 }
 
 func (s *Scenario) validateChat(v *validator) {
