@@ -6,6 +6,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -63,9 +64,15 @@ func (s *Service) collectHeldDeliveries(reader store.Reader, u *upload, isQuerie
 }
 
 // mergeReceipts adds the positions of one attempt to receipts. A domain that has confirmed in two
-// epochs gets the zero position, because neither covers the deliveries of the other.
-func mergeReceipts(receipts, positions map[string]api.Position) {
-	for domain, position := range positions {
+// epochs gets the zero position, because neither covers the deliveries of the other. So does one
+// whose confirmation the upload may have recorded and the queue has lost.
+func mergeReceipts(receipts map[string]api.Position, progress *queue.Progress) {
+	if progress.MayBeBehind {
+		for _, domain := range slices.Concat(progress.Pending, progress.Skipped) {
+			receipts[domain] = api.Position{}
+		}
+	}
+	for domain, position := range progress.Positions {
 		if known, found := receipts[domain]; found && known.Epoch != position.Epoch {
 			position = api.Position{}
 		} else if found {

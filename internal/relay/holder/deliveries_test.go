@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -100,4 +101,18 @@ func TestUploadWithoutIDsIsSentOnceAtTheEndOfItsHold(t *testing.T) {
 			t.Errorf("%d deliveries, %d delivered tags and HasIDs %t, expected 20, 20 and false", f.countDeliveries(), len(status.Delivered), status.HasIDs)
 		}
 	})
+}
+
+// The holder may have recorded the second attempt as delivered before the crash lost the queue's cursor.
+func TestReceiptDoesNotCoverAnAttemptWhoseCursorWasLost(t *testing.T) {
+	for _, second := range []queue.Progress{{Pending: []string{closingRelay}}, {Skipped: []string{closingRelay}}} {
+		for _, second.MayBeBehind = range []bool{false, true} {
+			receipts := map[string]api.Position{}
+			mergeReceipts(receipts, &second)
+			mergeReceipts(receipts, &queue.Progress{Positions: map[string]api.Position{closingRelay: {Epoch: 7, Sequence: 1}}})
+			if hasReceipt := receipts[closingRelay].Epoch != 0; hasReceipt == second.MayBeBehind {
+				t.Errorf("the receipt is %v with the attempt %+v", receipts[closingRelay], second)
+			}
+		}
+	}
 }

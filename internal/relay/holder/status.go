@@ -72,7 +72,7 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 		if u.applyProgress(ticket, progress, s.timers, now); progress == nil {
 			knowsAllAttempts = false
 		} else {
-			mergeReceipts(status.Receipts, progress.Positions)
+			mergeReceipts(status.Receipts, progress)
 		}
 	}
 	maps.DeleteFunc(status.Receipts, func(_ string, position api.Position) bool { return !knowsAllAttempts || position.Epoch == 0 })

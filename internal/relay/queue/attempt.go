@@ -347,10 +347,7 @@ func (a *attempt) noteAnswer(reply Reply, isProbe bool) {
 func (a *attempt) confirm(ctx context.Context, sections []*section, reply *Reply, mark Ticket) error {
 	q, s := a.queue, a.stream
 	setMark := func(p *position) { p.mark, p.markSequence = mark, mark.Sequence }
-	if a.areRows || len(reply.Exceptions) > 0 || slices.ContainsFunc(sections, func(each *section) bool {
-		// After a crash, a section whose lease has ended is not sent again, and its holder needs its position.
-		return each.entry.terms.IsTracked && (each.entry.isRetry() || !each.entry.terms.NotAfter.IsZero())
-	}) {
+	if a.areRows || len(reply.Exceptions) > 0 || slices.ContainsFunc(sections, func(each *section) bool { return each.entry.terms.IsTracked && each.entry.isRetry() }) {
 		return a.settle(ctx, settlement{sections: sections, exceptions: reply.Exceptions, through: mark.Sequence, isAccepted: true, position: reply.Position, change: setMark})
 	}
 	now := q.options.ExpiryClock.Now()

@@ -254,6 +254,7 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 		return progress, err
 	}
 	skipped, resending := message.listExceptions(&progress)
+	progress.MayBeBehind = ticket.Epoch != q.epoch
 	// Damage may have removed what an earlier epoch has stored in the relay's own mailboxes.
 	progress.Positions = map[string]api.Position{q.options.Domain: {}}
 	if position := q.options.Store.GetPosition(); ticket.Epoch == q.epoch && position.Epoch == q.storeEpoch {

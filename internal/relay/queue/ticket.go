@@ -57,6 +57,9 @@ type Progress struct {
 	// Positions has the relay's own domain and each confirmed one, with a position at which its
 	// store has the message, or the zero value.
 	Positions map[string]api.Position
+	// MayBeBehind means that the message is from an earlier start. A crash may have lost a cursor, so a
+	// domain that was confirmed then can be pending or skipped now.
+	MayBeBehind bool
 	// Exceptions has the deferred and the refused recipients.
 	Exceptions map[address.Address]envelope.Result
 }
