@@ -109,7 +109,7 @@ func TestFurtherChangeDelaysNoRedirect(t *testing.T) {
 func TestMovedContactCostsNoSecondReleaseRecord(t *testing.T) {
 	f := &upgradeFixture{Network: relaytest.Start(t, 4, relaytest.Options{}), t: t}
 	createClient := func() *engine.Client {
-		created, err := engine.Create(t.Context(), t.TempDir(), f.Domain(0), profile.Options{Network: f.Network.Network()})
+		created, err := engine.Create(t.Context(), t.TempDir(), f.Domain(0), types.Options{Network: f.Network.Network()})
 		f.requireSuccess(err)
 		t.Cleanup(func() { f.requireSuccess(created.Close()) })
 		return created
@@ -122,10 +122,10 @@ func TestMovedContactCostsNoSecondReleaseRecord(t *testing.T) {
 		f.requireSuccess(err)
 	}
 	importContact()
-	_, err := contact.Move(t.Context(), f.Domain(2), move.Options{})
+	_, err := contact.Move(t.Context(), f.Domain(2), types.MoveOptions{})
 	f.requireSuccess(err)
 	importContact()
-	moved, err := mover.Move(t.Context(), f.Domain(1), move.Options{})
+	moved, err := mover.Move(t.Context(), f.Domain(1), types.MoveOptions{})
 	f.requireSuccess(err)
 
 	stored, err := mover.Records.ReadAccount()
