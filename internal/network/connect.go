@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -29,7 +31,7 @@ type attempt struct {
 	Endpoint
 	// requiresLeader means that the handshake offers LeaderProtocol.
 	requiresLeader bool
-	// previous, unless nil, is the attempt at the same endpoint that required the leader.
+	// previous, unless nil, is the last attempt at the same endpoint.
 	previous *attempt
 
 	// finished is closed after err and hasConnected are set.
@@ -38,27 +40,37 @@ type attempt struct {
 	hasConnected bool
 }
 
-// planAttempts returns an attempt for each endpoint. With prefersLeader these require the
-// leader, and are followed by a second round that does not.
-func planAttempts(endpoints []Endpoint, prefersLeader bool) (attempts []*attempt) {
-	for _, endpoint := range endpoints {
-		attempts = append(attempts, &attempt{Endpoint: endpoint, requiresLeader: prefersLeader && len(endpoints) > 1, finished: make(chan struct{})})
-	}
-	for _, first := range slices.Clone(attempts) {
-		if first.requiresLeader {
-			attempts = append(attempts, &attempt{Endpoint: first.Endpoint, previous: first, finished: make(chan struct{})})
+// planAttempts returns rounds with one attempt for each endpoint. With prefersLeader, the first
+// requires the leader. The last is for the followers of a leader that hangs: they close the
+// connections that they have passed to it once they have given it up.
+func planAttempts(endpoints []Endpoint, service Service, prefersLeader bool) (attempts []*attempt) {
+	roundCount := 1
+	if len(endpoints) > 1 && service.HasImplicitTLS() {
+		if roundCount++; prefersLeader {
+			roundCount++
 		}
+	}
+	for index := range roundCount * len(endpoints) {
+		next := &attempt{Endpoint: endpoints[index%len(endpoints)], finished: make(chan struct{})}
+		if index < len(endpoints) {
+			next.requiresLeader = prefersLeader && roundCount > 1
+		} else {
+			next.previous = attempts[index-len(endpoints)]
+		}
+		attempts = append(attempts, next)
 	}
 	return attempts
 }
 
-// isRedundant waits for the previous attempt, and reports whether that has not even connected.
-func (a *attempt) isRedundant() bool {
+// isRedundant waits for the previous attempt. That is repeated if it had connected and required
+// the leader, or if it was closed while another attempt hangs.
+func (a *attempt) isRedundant(openCount *atomic.Int32) bool {
 	if a.previous == nil {
 		return false
 	}
 	<-a.previous.finished
-	return !a.previous.hasConnected
+	wasClosed := errors.Is(a.previous.err, io.EOF) || errors.Is(a.previous.err, syscall.ECONNRESET)
+	return !a.previous.hasConnected || !a.previous.requiresLeader && (!wasClosed || openCount.Load() == 0)
 }
 
 // connect returns the first result of open that has no error, and closes the sockets of
@@ -68,8 +80,11 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 	open func(context.Context, *attempt) (T, net.Conn, error),
 ) (selected T, answered Endpoint, err error) {
 	endpoints, err := n.resolver.resolve(ctx, domain, service)
-	if endpoints = slices.DeleteFunc(endpoints, func(endpoint Endpoint) bool { return endpoint.ServerName == n.excludedHost }); err == nil && len(endpoints) == 0 {
-		err = fmt.Errorf("%s is its only host", n.excludedHost)
+	if err == nil && n.isExcluded != nil {
+		host := endpoints[0].ServerName
+		if endpoints = slices.DeleteFunc(endpoints, n.isExcluded); len(endpoints) == 0 {
+			err = fmt.Errorf("%s is its only host", host)
+		}
 	}
 	if err != nil {
 		return selected, answered, fmt.Errorf("connect to %s (%s): %w", domain, service, err)
@@ -78,14 +93,17 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 	defer cancel()
 	var running sync.WaitGroup
 	var isSelected atomic.Bool
-	attempts := planAttempts(endpoints, prefersLeader)
+	var openCount atomic.Int32
+	attempts := planAttempts(endpoints, service, prefersLeader)
 	for index, current := range attempts {
 		running.Go(func() {
 			defer close(current.finished)
-			if current.isRedundant() || current.previous != nil && ctx.Err() != nil {
+			if current.isRedundant(&openCount) || current.previous != nil && ctx.Err() != nil {
 				return
 			}
+			openCount.Add(1)
 			result, socket, err := open(ctx, current)
+			openCount.Add(-1)
 			if current.err, current.hasConnected = err, socket != nil; current.previous != nil {
 				current.previous.err = nil // It may only mean that the node is a follower.
 			}

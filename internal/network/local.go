@@ -9,6 +9,7 @@ import (
 	"net"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/textfile"
@@ -48,6 +49,7 @@ func FromFile(file File) (*Network, error) {
 		dial:       new(net.Dialer).DialContext,
 		domains:    domains,
 		nodeRoutes: file.NodeRoutes,
+		lastHang:   new(atomic.Pointer[hang]),
 	}, nil
 }
 

@@ -17,6 +17,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -86,12 +87,15 @@ type Network struct {
 	dial       DialFunc
 	domains    []string
 	nodeRoutes map[string]string
+	// lastHang is shared with the copies of the Network, and holds nil at first.
+	lastHang *atomic.Pointer[hang]
 
 	configureTLS      func(*tls.Config)
 	acceptsSelfSigned bool
 	acceptsPinnedKeys bool
 	pins              KeyPins
-	excludedHost      string
+	// isExcluded, unless nil, selects the endpoints to which no connection is made.
+	isExcluded func(Endpoint) bool
 }
 
 // Clock returns the clock that the processes of this network share.
@@ -150,7 +154,7 @@ func (n *Network) WithSelfSignedRelays() *Network {
 // WithoutHost returns a copy of n that connects to no endpoint whose ServerName is host.
 func (n *Network) WithoutHost(host string) *Network {
 	derived := *n
-	derived.excludedHost = host
+	derived.isExcluded = func(endpoint Endpoint) bool { return endpoint.ServerName == host }
 	return &derived
 }
 
@@ -179,11 +183,7 @@ func (n *Network) HasAddress(ctx context.Context, domain string, remote net.Addr
 	if err != nil || n.IsLocal() {
 		return err == nil
 	}
-	remoteHost, _, err := net.SplitHostPort(remote.String())
-	return err == nil && slices.ContainsFunc(endpoints, func(endpoint Endpoint) bool {
-		host, _, _ := net.SplitHostPort(endpoint.HostPort)
-		return host == remoteHost
-	})
+	return slices.ContainsFunc(endpoints, func(endpoint Endpoint) bool { return hasSameHost(endpoint.HostPort, remote.String()) })
 }
 
 // ProbeAddress opens and closes a connection to a service of domain at ip, an address for which
@@ -287,7 +287,13 @@ func (n *Network) NewHTTPTransport() *http.Transport {
 			if err != nil {
 				return nil, err
 			}
-			return n.DialForRequest(ctx, address.BracketIP(domain), HTTPS)
+			domain = address.BracketIP(domain)
+			connection, err := n.DialForRequest(ctx, domain, HTTPS)
+			if err == nil {
+				socket := connection.(*tls.Conn).NetConn().(*CorkedConnection)
+				socket.Conn = n.detectFailures(domain, socket.Conn)
+			}
+			return connection, err
 		},
 		DialContext: func(_ context.Context, _, hostPort string) (net.Conn, error) {
 			return nil, fmt.Errorf("connect to %s: HTTP without TLS is not allowed", hostPort)

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"example.org/vostok/internal/clock"
 )
@@ -42,7 +43,7 @@ func Public(options PublicOptions) *Network {
 	if options.DNS == nil {
 		options.DNS = net.DefaultResolver
 	}
-	return &Network{resolver: &dnsResolver{PublicOptions: options}, clock: clock.System(), dial: new(net.Dialer).DialContext}
+	return &Network{resolver: &dnsResolver{PublicOptions: options}, clock: clock.System(), dial: new(net.Dialer).DialContext, lastHang: new(atomic.Pointer[hang])}
 }
 
 // dnsResolver ends each name with a dot. Otherwise a failed query would be followed by

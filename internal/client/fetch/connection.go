@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -57,8 +56,8 @@ type connection struct {
 	sentAt time.Time
 }
 
-func newConnection(socket net.Conn, onData func(response) error) *connection {
-	return &connection{socket: watchdog.New(socket), onData: onData, writeToken: make(chan struct{}, 1), closed: make(chan struct{})}
+func newConnection(socket *watchdog.Connection, onData func(response) error) *connection {
+	return &connection{socket: socket, onData: onData, writeToken: make(chan struct{}, 1), closed: make(chan struct{})}
 }
 
 // readResponses returns when the connection has failed or is closed.

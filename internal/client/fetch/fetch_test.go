@@ -57,7 +57,7 @@ func startScriptedSession(t *testing.T, capability string, uidNext int, script .
 			}
 		}
 	}()
-	session, err := newSession(t.Context(), clientSide, "user@relay.test", `pass"word`)
+	session, err := newSession(t.Context(), watchdog.New(clientSide), "user@relay.test", `pass"word`)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,12 +18,15 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/watchdog"
 	"example.org/vostok/internal/network"
 )
 
 // The durations are in real time.
 const (
-	connectTimeout = 20 * time.Second
+	// heartbeatInterval replaces keepAliveInterval on a Vostok relay with several nodes. It bounds
+	// how long mail waits for a device whose node hangs.
+	heartbeatInterval = 30 * time.Second
 	// keepAliveInterval is the longest silence, which servers and middleboxes tolerate. It
 	// exceeds the interval of a device's surveys and acknowledgements, which then replace NOOP.
 	keepAliveInterval = 11 * time.Minute
@@ -53,6 +55,8 @@ type Session struct {
 	// lastUID is the greatest UID that Fetch has yielded or was told to skip.
 	lastUID              uint32
 	hasFetched, isPushed bool
+	// isReplicated is set with isPushed if the relay has several endpoints.
+	isReplicated bool
 	// selectedCount is the number of messages at SELECT.
 	selectedCount int
 
@@ -77,9 +81,7 @@ type Session struct {
 
 // Dial logs in as owner and selects the INBOX.
 func Dial(ctx context.Context, relays *network.Network, owner address.Address, password string) (*Session, error) {
-	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	socket, err := relays.DialMail(dialContext, owner.Domain(), network.IMAP)
+	socket, err := watchdog.Dial(ctx, relays, owner.Domain(), network.IMAP)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +93,7 @@ var quoter = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\r", "", "\n", "")
 func quote(text string) string { return `"` + quoter.Replace(text) + `"` }
 
 // newSession takes one round trip.
-func newSession(ctx context.Context, socket net.Conn, owner address.Address, password string) (*Session, error) {
+func newSession(ctx context.Context, socket *watchdog.Connection, owner address.Address, password string) (*Session, error) {
 	s := &Session{owner: owner, newMail: make(chan struct{}, 1)}
 	s.connection = newConnection(socket, s.applyResponse)
 	go s.connection.readResponses()
@@ -244,9 +246,9 @@ func (s *Session) Close() {
 
 // WaitForMail returns when the mailbox may hold mail that the last Fetch did not yield.
 func (s *Session) WaitForMail(ctx context.Context) (err error) {
-	// waitForNews returns false keepAliveInterval after the last command.
-	waitForNews := func() bool {
-		timer := time.NewTimer(keepAliveInterval - s.connection.getIdleTime())
+	// waitForNews returns false idleTimeout after the last command.
+	waitForNews := func(idleTimeout time.Duration) bool {
+		timer := time.NewTimer(idleTimeout - s.connection.getIdleTime())
 		defer timer.Stop()
 		select {
 		case <-s.newMail:
@@ -265,7 +267,7 @@ func (s *Session) WaitForMail(ctx context.Context) (err error) {
 		}
 		// The next command need not wait for the completion of the IDLE.
 		idleErr := s.connection.runInTwoSteps(ctx, &command{text: "IDLE"}, func() []byte {
-			waitForNews()
+			waitForNews(keepAliveInterval)
 			return []byte("DONE")
 		})
 		return errors.Join(idleErr, err)
@@ -274,11 +276,16 @@ func (s *Session) WaitForMail(ctx context.Context) (err error) {
 		s.mutex.Lock()
 		s.isPushed, s.listing.isPushed = true, true
 		s.mutex.Unlock()
+		s.isReplicated = s.connection.socket.HasAlternatives(ctx)
 		err = s.connection.run(ctx, &command{text: fmt.Sprint("XVOSTOK PUSH ", max(s.lastUID+1, s.lastUID))})
 	}
-	for err == nil && !waitForNews() {
-		if s.connection.getIdleTime() >= keepAliveInterval {
-			err = s.connection.run(ctx, &command{text: "NOOP"})
+	idleTimeout, keepAlive := keepAliveInterval, "NOOP"
+	if s.isReplicated {
+		idleTimeout, keepAlive = heartbeatInterval, "CAPABILITY" // NOOP would cost a Raft round.
+	}
+	for err == nil && !waitForNews(idleTimeout) {
+		if s.connection.getIdleTime() >= idleTimeout {
+			err = s.connection.run(ctx, &command{text: keepAlive})
 		}
 	}
 	return err

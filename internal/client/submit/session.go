@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/textproto"
 	"slices"
 	"strings"
@@ -60,8 +59,8 @@ type session struct {
 	usedAt time.Time
 }
 
-func openSession(ctx context.Context, connection net.Conn, login api.Credentials) (*session, error) {
-	s := &session{connection: watchdog.New(connection), sender: login.Address, windowSize: initialWindowSize}
+func openSession(ctx context.Context, connection *watchdog.Connection, login api.Credentials) (*session, error) {
+	s := &session{connection: connection, sender: login.Address, windowSize: initialWindowSize}
 	s.input.R = s.connection
 	s.reader, s.writer = textproto.NewReader(bufio.NewReader(&s.input)), bufio.NewWriterSize(s.connection, 16<<10)
 	err := s.connection.Run(ctx, func() error {

@@ -92,7 +92,7 @@ func (s scriptedServer) openSession(t *testing.T) *session {
 	var clientSide net.Conn
 	clientSide, s.connection = net.Pipe()
 	go s.serve()
-	opened, err := openSession(t.Context(), clientSide, api.Credentials{Address: "user@relay.test"})
+	opened, err := openSession(t.Context(), watchdog.New(clientSide), api.Credentials{Address: "user@relay.test"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,5 +1,6 @@
 // Package watchdog closes a connection whose peer owes a reply and makes no
 // progress. No timeout covers a whole transfer, so a slow link is no failure.
+// If another node of the relay answers meanwhile, it does not wait for the timeout.
 package watchdog
 
 import (
@@ -10,11 +11,14 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"example.org/vostok/internal/network"
 )
 
 const (
 	// Timeout is the longest time without progress, in real time.
-	Timeout = 30 * time.Second
+	Timeout        = 30 * time.Second
+	connectTimeout = 20 * time.Second
 
 	// Written bytes wait in socket buffers, where their progress is invisible. They
 	// extend the timeout by their transfer time at minRate, in bytes per second.
@@ -26,9 +30,13 @@ const (
 // ErrSilent means that the peer made no progress.
 var ErrSilent = errors.New("server sent nothing")
 
+var errTimeout = fmt.Errorf("%w for %v", ErrSilent, Timeout)
+
 // Connection is a net.Conn that is watched during Run, or as SetArmed says.
 type Connection struct {
 	net.Conn
+	// detector is nil unless Dial has opened the connection.
+	detector *network.FailureDetector
 
 	mutex sync.Mutex
 	timer *time.Timer
@@ -38,20 +46,43 @@ type Connection struct {
 	isPipelined bool
 	// flushedAt is when the written bytes have arrived at the latest.
 	flushedAt time.Time
-	isExpired bool
+	// failure says why the watchdog has closed the connection, and is nil until then.
+	failure error
 }
 
 // New returns connection, not yet watched.
 func New(connection net.Conn) *Connection {
 	c := &Connection{Conn: connection}
-	c.timer = time.AfterFunc(Timeout, func() {
-		c.mutex.Lock()
-		c.isExpired = c.isArmed
-		c.mutex.Unlock()
-		connection.Close()
-	})
+	c.timer = time.AfterFunc(Timeout, func() { c.fail(errTimeout) })
 	c.timer.Stop()
 	return c
+}
+
+// Dial connects to the IMAP or submission service of domain.
+func Dial(ctx context.Context, relays *network.Network, domain string, service network.Service) (*Connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	connection, err := relays.DialMail(ctx, domain, service)
+	if err != nil {
+		return nil, err
+	}
+	c := New(connection)
+	c.detector = relays.NewFailureDetector(domain, service, connection, func() { c.fail(network.ErrNodeHung) })
+	return c, nil
+}
+
+// HasAlternatives reports whether the relay has other nodes that could replace this one.
+func (c *Connection) HasAlternatives(ctx context.Context) bool {
+	return c.detector.HasAlternatives(ctx)
+}
+
+func (c *Connection) fail(cause error) {
+	c.mutex.Lock()
+	if c.isArmed && c.failure == nil {
+		c.failure = cause
+	}
+	c.mutex.Unlock()
+	c.Close()
 }
 
 // Run calls exchange, and closes the connection under it if ctx ends or progress
@@ -68,12 +99,12 @@ func (c *Connection) Run(ctx context.Context, exchange func() error) error {
 	return c.Explain(err)
 }
 
-// Explain wraps the error of a read or write in ErrSilent if the timeout has caused it.
+// Explain wraps the error of a read or write in ErrSilent or network.ErrNodeHung if the watchdog has caused it.
 func (c *Connection) Explain(err error) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if err != nil && c.isExpired {
-		return fmt.Errorf("%w for %v: %w", ErrSilent, Timeout, err)
+	if err != nil && c.failure != nil {
+		return fmt.Errorf("%w: %w", c.failure, err)
 	}
 	return err
 }
@@ -85,8 +116,10 @@ func (c *Connection) SetArmed(isArmed bool) {
 	if isArmed && !c.isArmed {
 		c.flushedAt, c.isPipelined = time.Time{}, false
 		c.timer.Reset(Timeout)
+		c.detector.Restart()
 	} else if !isArmed {
 		c.timer.Stop()
+		c.detector.Stop()
 	}
 	c.isArmed = isArmed
 }
@@ -122,6 +155,7 @@ func (c *Connection) recordProgress(writtenSize int) {
 	c.flushedAt = now.Add(allowance)
 	if c.isPipelined = c.isPipelined && writtenSize > 0; !c.isPipelined {
 		c.timer.Reset(Timeout + allowance)
+		c.detector.Restart()
 	}
 }
 

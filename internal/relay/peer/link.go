@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/stack"
 )
@@ -55,6 +56,8 @@ type link struct {
 	authenticationErr error
 	expiresAt         time.Time
 	needsAddressCheck atomic.Bool
+	// detector runs while a request of this side is pending.
+	detector *network.FailureDetector
 
 	// readDeadline and writeDeadline, unless zero, are when checkActivity closes the link, in
 	// Unix nanoseconds. Deadlines of the socket would cost a timer for each frame.
@@ -95,6 +98,7 @@ func (s *Service) newLink(stream *tls.Conn, host string, expiresAt time.Time) *l
 		writeLock: make(chan struct{}, 1), handlerSlots: make(chan struct{}, maxHandlers), pending: map[uint32]*pendingCall{},
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
+	l.detector = s.options.Network.NewFailureDetector(host, network.HTTPS, stream, func() { l.close(network.ErrNodeHung) })
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.idleTimer, l.activityTimer = time.AfterFunc(IdleTimeout, l.closeIfExpired), time.AfterFunc(IdleTimeout, l.checkActivity)
@@ -183,7 +187,9 @@ func (l *link) noteReceipt() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.receivedAt = time.Now()
-	l.usedAt = l.receivedAt
+	if l.usedAt = l.receivedAt; len(l.pending) > 0 {
+		l.detector.Restart()
+	}
 }
 
 // retire closes the link once the requests in progress have ended.
@@ -201,7 +207,9 @@ func (l *link) call(ctx context.Context, kind Kind, payload Payload) (Response, 
 	l.mutex.Lock()
 	l.lastID = max(l.lastID+1, 1)
 	id, isOnlyCall := l.lastID, len(l.pending) == 0
-	l.pending[id], l.usedAt = call, call.startedAt
+	if l.pending[id], l.usedAt = call, call.startedAt; isOnlyCall {
+		l.detector.Restart()
+	}
 	if l.needsReader {
 		l.needsReader = false
 		go l.readFrames()
@@ -210,7 +218,9 @@ func (l *link) call(ctx context.Context, kind Kind, payload Payload) (Response, 
 	l.updateActivity()
 	defer func() {
 		l.mutex.Lock()
-		delete(l.pending, id)
+		if delete(l.pending, id); len(l.pending) == 0 {
+			l.detector.Stop()
+		}
 		l.mutex.Unlock()
 		l.updateActivity()
 	}()

@@ -65,9 +65,9 @@ func (l *loop) tickElection() error {
 	status := l.raft.BasicStatus()
 	if leader := l.node.peers[status.Lead]; leader != nil {
 		isDisconnected := l.silentTicks >= disconnectedTicks && leader.report.Load().Role != RoleLeader
-		// A node that abstains gives Raft no ticks.
-		// It would then refuse every candidate for the sake of a dead leader.
-		if isDisconnected || l.abstains() && l.silentTicks > electionTicks {
+		// Raft's own timeouts are random, and can split the vote. A node that abstains gives Raft no
+		// ticks, and would refuse every candidate for the sake of a dead leader.
+		if isDisconnected || l.silentTicks >= electionTicks {
 			l.scheduleCampaign()
 			return l.raft.ForgetLeader()
 		}
@@ -78,6 +78,7 @@ func (l *loop) tickElection() error {
 	case l.abstains():
 	case isCampaignDue && status.Lead == raft.None && status.RaftState != raft.StateCandidate:
 		return l.raft.Campaign()
+	case l.ticksUntilCampaign > 0 && status.Lead == raft.None && status.RaftState == raft.StateFollower: // It waits for its turn.
 	case l.node.tickCount.Load()%computeTimeoutFactor(status, l.log.applied.GetTerm()) == 0:
 		l.raft.Tick()
 	}
