@@ -80,12 +80,19 @@ func seedAccounts(ctx context.Context, config relay.Config, relayIndex, accountC
 
 // createRelays returns relays that have accounts and are not yet started.
 func createRelays(b *testing.B, count int, replicated ...string) *localnet.Network {
+	return createConfiguredRelays(b, count, func(*relay.Config) {}, replicated...)
+}
+
+func createConfiguredRelays(b *testing.B, count int, configure func(*relay.Config), replicated ...string) *localnet.Network {
 	options := localnet.Options{Directory: b.TempDir(), Executable: executable, Replicated: replicated}
 	for index := range count {
 		options.Domains = append(options.Domains, buildLogin(index, 0).Address.Domain())
 	}
 	// Each upload creates an account that does not stay connected.
-	options.Configure = func(config *relay.Config) { config.Limits.AccountsPerConnection = 1000 }
+	options.Configure = func(config *relay.Config) {
+		config.Limits.AccountsPerConnection = 1000
+		configure(config)
+	}
 	options.Seed = func(ctx context.Context, config relay.Config) error {
 		return seedAccounts(ctx, config, slices.Index(options.Domains, config.Domain), ownerCount+1)
 	}
