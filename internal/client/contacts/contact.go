@@ -1,6 +1,7 @@
 package contacts
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -91,7 +92,11 @@ func (c *Service) ImportContacts(reader io.Reader) (types.ImportResult, error) {
 			}
 			contact, err := c.MergeCertificate(tx, card.Certificate, types.SourceVCard, func(contact *store.Contact) {
 				setCardName(contact, profile.NormalizeName(card.Name))
-				if merged, err := cert.ParseTrusted(contact.Certificate); err == nil && merged.HasRevokedAddress(card.Address) {
+				merged, err := card.Certificate, error(nil)
+				if !bytes.Equal(contact.Certificate, merged.Bytes()) {
+					merged, err = cert.ParseTrusted(contact.Certificate)
+				}
+				if err == nil && merged.HasRevokedAddress(card.Address) {
 					// The card is older than the stored key. Without another User ID, the address stays.
 					_, card.Address, _ = cert.SplitUserID(merged.UserID())
 				}

@@ -45,9 +45,14 @@ func parseQuery(query string) (name, digits string) {
 
 func getPrefix(digits string) string { return digits[:min(len(digits), minFingerprintPrefix)] }
 
+func isQueried[Key comparable](matches map[Key][]*store.Contact, key Key) bool {
+	_, found := matches[key]
+	return found
+}
+
 func appendIfQueried[Key comparable](matches map[Key][]*store.Contact, key Key, row *store.Contact) {
-	if rows, isQueried := matches[key]; isQueried {
-		matches[key] = append(rows, row)
+	if isQueried(matches, key) {
+		matches[key] = append(matches[key], row)
 	}
 }
 
@@ -56,9 +61,14 @@ func (i *contactIndex) load() error {
 		return nil
 	}
 	i.isLoaded = true
-	return i.tx.ScanContacts(func(row store.Contact) error {
-		if row.IsDeleted() && !row.Blocked {
+	return i.tx.ScanContactNames(func(names store.Contact) error {
+		if !isQueried(i.byName, store.FoldCase(names.Name)) && !isQueried(i.byPrefix, getPrefix(names.Fingerprint.String())) &&
+			!slices.ContainsFunc(names.Addresses, func(entry address.Address) bool { return isQueried(i.byAddress, entry) }) {
 			return nil
+		}
+		row, err := RequireContact(i.tx, names.Fingerprint)
+		if err != nil || row.IsDeleted() && !row.Blocked {
+			return err
 		}
 		for _, entry := range slices.Concat(row.Addresses, row.FormerAddresses) {
 			appendIfQueried(i.byAddress, entry, &row)

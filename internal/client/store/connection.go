@@ -23,9 +23,14 @@ PRAGMA journal_mode(WAL);
 PRAGMA synchronous(FULL);
 PRAGMA fullfsync(ON);
 PRAGMA secure_delete(ON); -- Deleted and expired messages must not stay in free pages.
-PRAGMA cache_size(-512);
 PRAGMA wal_autocheckpoint(512);
-PRAGMA journal_size_limit(4194304);`
+PRAGMA journal_size_limit(4194304);` + defaultCachePragma
+
+// The sizes of the page cache are in KiB.
+const (
+	defaultCachePragma = "PRAGMA cache_size(-512);"
+	bulkCachePragma    = "PRAGMA cache_size(-32768);"
+)
 
 // newStore returns a Store that connects at its first transaction.
 func newStore(directory, fileName string) (*Store, error) {

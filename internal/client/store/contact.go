@@ -99,6 +99,17 @@ func (tx *Tx) ScanContacts(visit func(Contact) error) error {
 	return scanRows(tx, decodeContact, visit, "SELECT "+contactColumns+" FROM contacts ORDER BY rowid")
 }
 
+// ScanContactNames is ScanContacts with only Fingerprint, Name and Addresses, which include the former ones. It
+// takes a third of the time.
+func (tx *Tx) ScanContactNames(visit func(Contact) error) error {
+	var fingerprint, name, addresses string
+	destinations := []any{&fingerprint, &name, &addresses}
+	return scanRows(tx, func(row rowScanner) (Contact, error) {
+		err := row.Scan(destinations...)
+		return Contact{Fingerprint: cert.Fingerprint(fingerprint), Name: name, Addresses: decodeAddresses(addresses)}, err
+	}, visit, "SELECT fingerprint, name, addresses || ' ' || former_addresses FROM contacts ORDER BY rowid")
+}
+
 // GetCachedCertificate returns what PutCachedCertificate stored for fingerprint.
 func (tx *Tx) GetCachedCertificate(fingerprint cert.Fingerprint) (certificate []byte, found bool, err error) {
 	return getRow(tx, decodeColumn[[]byte], "SELECT certificate FROM cached_certificates WHERE fingerprint = ?", fingerprint.String())

@@ -23,6 +23,7 @@ type Tx struct {
 	hasWritten      bool
 	failure         error
 	readRowCount    int
+	statementCount  int
 	// unindexedMessageIDs has the rows whose changes the search index lacks.
 	unindexedMessageIDs []int64
 }
@@ -87,12 +88,20 @@ func (tx *Tx) prepare(query string) (*sql.Stmt, error) {
 	return statement, nil
 }
 
+// bulkStatementCount is the number of writes after which a transaction gets a larger page cache.
+const bulkStatementCount = 256
+
 func (tx *Tx) execute(query string, arguments ...any) (sql.Result, error) {
 	statement, err := tx.prepare(query)
 	if err != nil {
 		return nil, err
 	}
 	tx.hasWritten = true
+	if tx.statementCount++; tx.statementCount == bulkStatementCount {
+		// Each changed page that leaves the cache is appended to the write-ahead log, where
+		// a lookup takes time in proportion to the size of the transaction.
+		_ = tx.executeScript(bulkCachePragma) // A failure only costs time.
+	}
 	result, err := statement.Exec(arguments...)
 	return result, tx.recordFailure(err)
 }
