@@ -129,9 +129,15 @@ func (tx *Tx) TombstoneMessage(message Message) error {
 		tx.Notify(TopicOutgoing)
 	}
 	err := tx.updateContent(message.ID, "kind = ?, text = '', details = '', target = '', expires_at = 0", int(KindTombstone))
-	if err == nil {
-		_, err = tx.execute("DELETE FROM attachments WHERE message = ?", message.ID)
+	if err != nil {
+		return err
 	}
+	result, err := tx.execute("DELETE FROM attachments WHERE message = ?", message.ID)
+	if err != nil {
+		return err
+	}
+	attachmentCount, err := result.RowsAffected()
+	tx.deletedMessageIDs, tx.hasDeletedAttachments = append(tx.deletedMessageIDs, message.ID), tx.hasDeletedAttachments || attachmentCount > 0
 	return errors.Join(err, tx.requestLogTruncation())
 }
 

@@ -38,6 +38,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 // that version with none of them. A profile stores how many it has had, so only append to the list.
 var revisions = []func(*Tx) error{
 	migrateSearchIndex,
+	migrateMovedRows,
 }
 
 // revisionStateName is the state whose Format is the number of applied revisions.

@@ -26,6 +26,9 @@ type Tx struct {
 	statementCount  int
 	// unindexedMessageIDs has the rows whose changes the search index lacks.
 	unindexedMessageIDs []int64
+	// These two say where eraseMovedRows must look.
+	deletedMessageIDs     []int64
+	hasDeletedAttachments bool
 }
 
 // GetReadRowCount returns the number of rows that the queries of tx have returned.
