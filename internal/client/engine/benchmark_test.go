@@ -17,10 +17,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
-	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
-	"example.org/vostok/internal/format/pgpmime"
-	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/internal/parallel"
 	"example.org/vostok/relay/relaytest"
 )
@@ -70,7 +67,7 @@ func BenchmarkApplyUpdates(b *testing.B) {
 	}
 }
 
-// commandRunner runs the vostok binary on a profile with 5,000 contacts. Its relay
+// commandRunner runs the vostok binary on a profile with benchmarkContactCount contacts. Its relay
 // is in this process, so the CPU time of a command is the client's alone.
 type commandRunner struct {
 	*offlineDevice
@@ -84,7 +81,7 @@ type commandRunner struct {
 
 func newCommandRunner(b *testing.B) *commandRunner {
 	r := &commandRunner{
-		b: b, relays: relaytest.Start(b, 2, relaytest.Options{}), users: listBenchmarkUsers(b, 5000),
+		b: b, relays: relaytest.Start(b, 2, relaytest.Options{}), users: listBenchmarkUsers(b, *benchmarkContactCount),
 		executable: filepath.Join(b.TempDir(), "vostok"), directory: b.TempDir(), version: certtest.InitialVersion,
 	}
 	if output, err := exec.Command("go", "build", "-o", r.executable, "example.org/vostok/cmd/vostok").CombinedOutput(); err != nil {
@@ -97,7 +94,7 @@ func newCommandRunner(b *testing.B) *commandRunner {
 }
 
 func (r *commandRunner) newCommand(arguments ...string) *exec.Cmd {
-	return exec.CommandContext(r.b.Context(), r.executable, append(arguments, "--profile", r.directory, "--network", r.relays.NetworkFile())...)
+	return exec.CommandContext(r.b.Context(), r.executable, append([]string{"--profile", r.directory, "--network", r.relays.NetworkFile()}, arguments...)...)
 }
 
 // runCommand returns the CPU time of the command.
@@ -171,41 +168,4 @@ func BenchmarkOnlineDevice(b *testing.B) {
 	requireNoError(b, errors.Join(command.Process.Signal(os.Interrupt), command.Wait()))
 	cpuTime := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N), "cpu-µs/update")
-}
-
-// BenchmarkCommands measures each command, from process start to exit, on a
-// profile with 5,000 contacts and 100,000 messages.
-func BenchmarkCommands(b *testing.B) {
-	r := newCommandRunner(b)
-	requireNoError(b, r.Store.Update(b.Context(), func(tx *store.Tx) error {
-		for index := range 100_000 {
-			user := r.users[index%len(r.users)]
-			_, _, err := tx.InsertMessage(store.Message{
-				Contact: user.Identity.Fingerprint(), MessageID: pgpmime.NewMessageID(), State: types.MessageStateReceived,
-				From: user.Address, SentAt: time.Now(), StoredAt: time.Now(), Text: fmt.Sprintf("%080d", index),
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}))
-	_, err := r.CreateGroup("Hiking", r.users[1].Identity.Fingerprint())
-	cardPath := filepath.Join(b.TempDir(), "card.vcf")
-	requireNoError(b, errors.Join(err, os.WriteFile(cardPath, vcard.Format(vcard.Card{Certificate: r.users[2].Certificate}), 0o600)))
-
-	for _, line := range []string{
-		"inbox --json", "inbox", "inbox --limit 50", "history user7", "contact list --json", "contact list", "contact export",
-		"contact import CARD", "contact block user9", "send user4999 text", "group send Hiking text", "group list",
-		"sync", "status", "device list", "device export LINK", "move relay2.test", "status",
-	} {
-		arguments := strings.Fields(strings.NewReplacer("CARD", cardPath, "LINK", filepath.Join(b.TempDir(), "link")).Replace(line))
-		b.Run(line, func(b *testing.B) {
-			var cpuTime time.Duration
-			for b.Loop() {
-				cpuTime += r.runCommand(io.Discard, arguments...)
-			}
-			b.ReportMetric(float64(cpuTime.Milliseconds())/float64(b.N), "cpu-ms/op")
-		})
-	}
 }
