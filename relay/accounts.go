@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -121,25 +122,34 @@ func (s *Server) ListAccounts(ctx context.Context, query AccountQuery) (AccountL
 	if err != nil {
 		return list, err
 	}
+	compare := func(first, second AccountInfo) int {
+		return cmp.Or(cmp.Compare(getKey(second), getKey(first)), cmp.Compare(first.Address, second.Address))
+	}
 	truncate := func() {
-		slices.SortFunc(list.Accounts, func(first, second AccountInfo) int {
-			return cmp.Or(cmp.Compare(getKey(second), getKey(first)), cmp.Compare(first.Address, second.Address))
-		})
+		slices.SortFunc(list.Accounts, compare)
 		list.Accounts = list.Accounts[:min(len(list.Accounts), query.Limit)]
 	}
 	set, err := s.getServices()
 	if err != nil {
 		return list, err
 	}
-	err = set.mailboxes.VisitAccounts(ctx, func(reader store.Reader, holder account.Account) error {
+	var mutex sync.Mutex
+	isTruncated := false
+	err = set.mailboxes.VisitAccountsConcurrently(ctx, func(reader store.Reader, holder account.Account) error {
 		info, err := s.describeAccount(set, reader, holder)
 		if (info.State == query.State || query.State == "" && holder.State != account.Deleted) && (!query.HasProblem || info.IsFull || info.ForwardProblem != "") {
-			if list.Accounts, list.MatchCount = append(list.Accounts, info), list.MatchCount+1; len(list.Accounts) > 2*query.Limit {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if list.MatchCount++; !isTruncated || compare(info, list.Accounts[query.Limit-1]) < 0 {
+				list.Accounts = append(list.Accounts, info)
+			}
+			if len(list.Accounts) > 2*query.Limit {
 				truncate()
+				isTruncated = true
 			}
 		}
 		return err
-	}, nil)
+	})
 	truncate()
 	return list, err
 }

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/clock"
@@ -202,19 +205,14 @@ func prepareRestoredStore(ctx context.Context, directory string, history restore
 		return err
 	}
 	defer func() { err = errors.Join(err, database.Close()) }()
-	if err := errors.Join(prepareStore(ctx, database, config.Domain), database.Verify(ctx)); err != nil {
-		return err
+	if err := prepareStore(ctx, database, config.Domain); err != nil {
+		return errors.Join(err, database.Verify(ctx))
 	}
-	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: config.Domain})
-	mailboxes := mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})
-	if err := mailboxes.Load(ctx); err != nil {
-		return err
-	}
-	err = database.View(ctx, func(reader store.Reader) (err error) {
-		summary.Totals, err = mailboxes.Verify(reader)
-		return err
-	})
-	if err != nil {
+	var storeCheck errgroup.Group
+	storeCheck.Go(func() error { return database.Verify(ctx) })
+	summary.Totals, err = verifyMailboxes(ctx, database, config.Domain)
+	// Damage in the store is the cause of any error in a mailbox.
+	if err = cmp.Or(storeCheck.Wait(), err); err != nil {
 		return err
 	}
 	var uidSkip uint64
@@ -226,6 +224,19 @@ func prepareRestoredStore(ctx context.Context, directory string, history restore
 	}))
 	summary.IsRecorded = err == nil && history.saveUIDSkip(config.Domain, uidSkip)
 	return err
+}
+
+func verifyMailboxes(ctx context.Context, database *store.Store, domain string) (totals mailbox.Totals, err error) {
+	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: domain})
+	mailboxes := mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})
+	if err := mailboxes.Load(ctx); err != nil {
+		return totals, err
+	}
+	err = database.View(ctx, func(reader store.Reader) (err error) {
+		totals, err = mailboxes.Verify(reader)
+		return err
+	})
+	return totals, err
 }
 
 // moveRestoredFiles moves the configuration file last, so that an interrupted

@@ -7,6 +7,7 @@ package backup
 
 import (
 	"archive/tar"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
@@ -18,6 +19,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.org/vostok/internal/atomicfile"
 )
 
@@ -25,6 +28,9 @@ const (
 	formatVersion    = 1
 	manifestName     = "backup.json"
 	maxManifestBytes = 64 << 20
+
+	copyBufferBytes    = 512 << 10
+	maxConcurrentSyncs = 8
 )
 
 // Summary describes a backup.
@@ -72,7 +78,7 @@ func (w *Writer) AddFile(name, path string) error {
 		return err
 	}
 	digest := sha256.New()
-	_, err = io.Copy(io.MultiWriter(w.archive, digest), file)
+	err = copyContent(io.MultiWriter(w.archive, digest), file, make([]byte, min(info.Size()+1, copyBufferBytes)))
 	w.manifest.Digests[name] = hex.EncodeToString(digest.Sum(nil))
 	w.manifest.Bytes += info.Size()
 	return err
@@ -96,15 +102,23 @@ func (w *Writer) Close() error {
 
 // Check reads a backup and verifies its digests.
 func Check(input io.Reader) (Summary, error) {
-	return readArchive(input, func(_ string, content io.Reader) error {
-		_, err := io.Copy(io.Discard, content)
-		return err
-	})
+	buffer := make([]byte, copyBufferBytes)
+	return readArchive(input, func(_ string, content io.Reader) error { return copyContent(io.Discard, content, buffer) })
+}
+
+// copyContent hides the methods with which io.CopyBuffer would ignore buffer, and use one of 8 or 32 KiB.
+func copyContent(output io.Writer, input io.Reader, buffer []byte) error {
+	_, err := io.CopyBuffer(struct{ io.Writer }{output}, struct{ io.Reader }{input}, buffer)
+	return err
 }
 
 // Extract writes the files of a backup durably into directory, and verifies
 // their digests. After an error, the caller must discard directory.
 func Extract(input io.Reader, directory string) (Summary, error) {
+	// The disk writes one file while the next is read.
+	var syncs errgroup.Group
+	syncs.SetLimit(maxConcurrentSyncs)
+	buffer := make([]byte, copyBufferBytes)
 	summary, err := readArchive(input, func(name string, content io.Reader) error {
 		path := filepath.Join(directory, filepath.FromSlash(name))
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
@@ -114,10 +128,11 @@ func Extract(input io.Reader, directory string) (Summary, error) {
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(file, content)
-		return errors.Join(err, file.Sync(), file.Close())
+		err = copyContent(file, content, buffer)
+		syncs.Go(func() error { return errors.Join(file.Sync(), file.Close()) })
+		return err
 	})
-	if err != nil {
+	if err = cmp.Or(err, syncs.Wait()); err != nil {
 		return Summary{}, err
 	}
 	return summary, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {

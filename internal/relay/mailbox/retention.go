@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/account"
@@ -130,7 +133,7 @@ func (s *Service) VisitAccounts(ctx context.Context, visit func(store.Reader, ac
 	var after address.Address
 	for count := sweepPageSize; count == sweepPageSize && err == nil; {
 		count = 0
-		err = s.store.ViewLocal(ctx, func(reader store.Reader) error {
+		err = s.viewSequentially(ctx, func(reader store.Reader) error {
 			return s.accounts.Scan(reader, after, func(holder account.Account) (bool, error) {
 				after, count = holder.Address, count+1
 				return count < sweepPageSize, visit(reader, holder)
@@ -141,6 +144,35 @@ func (s *Service) VisitAccounts(ctx context.Context, visit func(store.Reader, ac
 		}
 	}
 	return err
+}
+
+// VisitAccountsConcurrently is VisitAccounts on a few goroutines, in no order. The reader may have a later state than the account.
+func (s *Service) VisitAccountsConcurrently(ctx context.Context, visit func(store.Reader, account.Account) error) error {
+	const workerCount = 4
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(workerCount)
+	var page []account.Account
+	err := s.VisitAccounts(ctx, func(_ store.Reader, holder account.Account) error {
+		page = append(page, holder)
+		return nil
+	}, func() error {
+		holders := page
+		page = make([]account.Account, 0, sweepPageSize)
+		workers.Go(func() error {
+			return s.viewSequentially(ctx, func(reader store.Reader) (err error) {
+				for index := 0; index < len(holders) && err == nil; index++ {
+					err = visit(reader, holders[index])
+				}
+				return err
+			})
+		})
+		return nil
+	})
+	return cmp.Or(workers.Wait(), err)
+}
+
+func (s *Service) viewSequentially(ctx context.Context, read func(store.Reader) error) error {
+	return s.store.ViewLocal(ctx, func(reader store.Reader) error { return store.ReadSequentially(reader, read) })
 }
 
 func (s *Service) sweepDeliveryRecords(ctx context.Context, now time.Time) (err error) {

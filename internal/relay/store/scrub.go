@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/store/segment"
@@ -241,30 +242,39 @@ func (d *Disk) needsLogFrom(position segment.Position) bool {
 // their reference counts correspond. Its error is ErrCorrupt if anything is damaged.
 func (s *Store) Verify(ctx context.Context) error {
 	return s.View(ctx, func(reader Reader) error {
-		if err := s.disk.scrub(func(int64) error { return ctx.Err() }); err != nil {
-			return err
-		}
-		if description := s.disk.GetDamage().String(); description != "" {
+		var referenceCheck errgroup.Group
+		referenceCheck.Go(func() error { return verifyBlobReferences(ctx, reader) })
+		err := s.disk.scrub(func(int64) error { return ctx.Err() })
+		referenceErr := referenceCheck.Wait()
+		if description := s.disk.GetDamage().String(); err == nil && description != "" {
 			return fmt.Errorf("%w: %s", ErrCorrupt, description)
 		}
-		var blobCount, referencedCount int
-		err := reader.Scan(NewKey(tableBlobs), NewKey(tableLocal), func(key, _ []byte) (more bool, err error) {
-			switch Table(key[0]) {
-			case tableBlobs, tableBlobLocations:
-				blobCount++
-			case tableChunkLists:
-				var list chunkList
-				list, err = readChunkList(reader, parseBlobKey(key))
-				blobCount += 1 - len(list.chunks)
-			case tableBlobReferences, tablePendingBodies:
-				referencedCount++
-				_, err = reader.GetBlobSize(parseBlobKey(key))
-			}
-			return ctx.Err() == nil, err
-		})
-		if err == nil && ctx.Err() == nil && blobCount != referencedCount {
-			return fmt.Errorf("%w: the store has %d blobs and %d reference counts", ErrCorrupt, blobCount, referencedCount)
-		}
-		return cmp.Or(err, ctx.Err())
+		return cmp.Or(err, referenceErr)
 	})
+}
+
+func verifyBlobReferences(ctx context.Context, reader Reader) error {
+	sizes, err := LoadBlobSizes(reader)
+	if err != nil {
+		return err
+	}
+	var blobCount, referencedCount int
+	err = reader.Scan(NewKey(tableBlobs), NewKey(tableLocal), func(key, _ []byte) (more bool, err error) {
+		switch Table(key[0]) {
+		case tableBlobs, tableBlobLocations:
+			blobCount++
+		case tableChunkLists:
+			var list chunkList
+			list, err = readChunkList(reader, parseBlobKey(key))
+			blobCount += 1 - len(list.chunks)
+		case tableBlobReferences, tablePendingBodies:
+			referencedCount++
+			_, err = sizes.Get(reader, parseBlobKey(key))
+		}
+		return ctx.Err() == nil, err
+	})
+	if err == nil && ctx.Err() == nil && blobCount != referencedCount {
+		return fmt.Errorf("%w: the store has %d blobs and %d reference counts", ErrCorrupt, blobCount, referencedCount)
+	}
+	return cmp.Or(err, ctx.Err())
 }

@@ -146,16 +146,32 @@ func (r pebbleReader) Scan(lower, upper []byte, visit func(key, value []byte) (b
 	if upper != nil && bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
+	iterator, err := r.openIterator(lower, upper)
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, r.closeIterator(iterator)) }()
+	return r.visitRows(iterator, visit)
+}
+
+func (r pebbleReader) openIterator(lower, upper []byte) (*pebble.Iterator, error) {
 	pebbleScanCount.Add(1)
 	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
+		return nil, r.describeError(err)
+	}
+	return iterator, nil
+}
+
+// closeIterator returns the error that has ended visitRows early, if any.
+func (r pebbleReader) closeIterator(iterator *pebble.Iterator) error {
+	if err := iterator.Close(); err != nil {
 		return r.describeError(err)
 	}
-	defer func() {
-		if closeErr := iterator.Close(); closeErr != nil && err == nil {
-			err = r.describeError(closeErr)
-		}
-	}()
+	return nil
+}
+
+func (r pebbleReader) visitRows(iterator *pebble.Iterator, visit func(key, value []byte) (bool, error)) error {
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		value, err := iterator.ValueAndErr()
 		if err != nil {
