@@ -23,7 +23,7 @@ const selectSummaries = `SELECT message, count(*), count(*) FILTER (WHERE is_que
 		count(*) FILTER (WHERE state IN ('refused', 'cancelled') AND reason != ''), count(*) FILTER (WHERE state IN ('refused', 'cancelled')),
 		count(*) FILTER (WHERE state = 'cancelled'), count(*) FILTER (WHERE state = 'closed'), count(*) FILTER (WHERE ` + isAssumedDelivery + `),
 		coalesce(max(reason) FILTER (WHERE state IN ('refused', 'cancelled')), ''), coalesce(max(reason) FILTER (WHERE state = 'pending'), '')
-	FROM deliveries WHERE message IN (SELECT value FROM json_each(?)) AND contact != '' GROUP BY message`
+	FROM deliveries WHERE contact != '' AND `
 
 func decodeSummary(row rowScanner) (s DeliverySummary, err error) {
 	err = row.Scan(&s.Message, &s.Count, &s.QueuedCount, &s.PendingCount, &s.RefusedCount, &s.FailedCount, &s.CancelledCount, &s.ClosedCount, &s.AssumedCount, &s.Failure, &s.Delay)
@@ -32,7 +32,7 @@ func decodeSummary(row rowScanner) (s DeliverySummary, err error) {
 
 // SummarizeDeliveries counts the deliveries of message.
 func (tx *Tx) SummarizeDeliveries(message int64) (DeliverySummary, error) {
-	summary, _, err := getRow(tx, decodeSummary, selectSummaries, encodeList([]int64{message}))
+	summary, _, err := getRow(tx, decodeSummary, selectSummaries+"message = ? GROUP BY message", message)
 	return summary, err
 }
 
@@ -43,7 +43,8 @@ func (tx *Tx) ListUnconfirmedSummaries(messageIDs []int64) (map[int64]DeliverySu
 	return summaries, scanRows(tx, decodeSummary, func(summary DeliverySummary) error {
 		summaries[summary.Message] = summary
 		return nil
-	}, selectSummaries+" HAVING max(state NOT IN ('delivered', 'closed') OR "+isAssumedDelivery+")", encodeList(messageIDs))
+	}, selectSummaries+`message IN (SELECT message FROM json_each(?) CROSS JOIN deliveries ON message = value
+		WHERE contact != '' AND (state NOT IN ('delivered', 'closed') OR `+isAssumedDelivery+`)) GROUP BY message`, encodeList(messageIDs))
 }
 
 // UnconfirmedDeliveries describes the messages that the relay of one recipient is not known to have.
