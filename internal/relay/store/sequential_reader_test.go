@@ -19,14 +19,14 @@ func describeReads(reader Reader, seed uint64, keyCount int) (description string
 		}
 		if random.IntN(2) == 0 {
 			value, found, err := reader.Get(buildTestKey(index))
-			description += fmt.Sprintln(index, value, found)
+			description += fmt.Sprintf("%d %x %v\n", index, value, found)
 			return err
 		}
 		return reader.Scan(buildTestKey(index), buildTestKey(index+random.IntN(6)), func(key, value []byte) (_ bool, err error) {
 			if depth < 2 && random.IntN(4) == 0 {
 				err = read(depth + 1)
 			}
-			description += fmt.Sprintln(key, value)
+			description += fmt.Sprintf("%x %x\n", key, value)
 			return random.IntN(4) > 0, err
 		})
 	}
