@@ -28,6 +28,8 @@ const (
 	// confirmationTimeout exceeds the time in which a relay finds that a silent domain is down.
 	confirmationTimeout    = 4 * time.Second
 	firstConfirmationDelay = 25 * time.Millisecond
+	// resendQueryTimeout exceeds the time that a relay may take to answer a query.
+	resendQueryTimeout = 10 * time.Second
 )
 
 // surveyDeliveries reads the state of every watched domain, and makes the queries that are due.
@@ -64,6 +66,25 @@ func (c *Client) ConfirmDeliveries(ctx context.Context, messages []types.Message
 			c.LogFailure(ctx, "query deliveries", err)
 		}
 	}
+}
+
+// resendAfterChanges queries the deliveries whose facts have changed, such as the recipient's addresses, and
+// submits those that are absent. It leaves that to Run, if that is connected, and timers to Run and Sync.
+func (c *Client) resendAfterChanges(ctx context.Context) error {
+	for range c.followedMailboxes.Range {
+		return nil
+	}
+	messages, err := profile.Read(c.Profile, (*store.Tx).ListMessagesAwaitingQuery)
+	if err != nil || len(messages) == 0 {
+		return err
+	}
+	queryCtx, cancel := context.WithTimeout(ctx, resendQueryTimeout)
+	defer cancel()
+	if _, err := c.Outgoing.QueryDeliveries(queryCtx, outgoing.QueryOptions{Messages: messages}); err != nil {
+		return err
+	}
+	_, err = c.Outgoing.Reconcile(ctx)
+	return err
 }
 
 // submitMessages is the step of Run that decides, reads the waiting mail, and submits.

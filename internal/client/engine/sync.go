@@ -430,5 +430,9 @@ func (c *Client) submitAfterRefresh(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.Outgoing.SubmitNew(ctx)
+	if err := c.Outgoing.SubmitNew(ctx); err != nil {
+		return err
+	}
+	c.LogFailure(ctx, "resend earlier messages", c.resendAfterChanges(ctx))
+	return nil
 }

@@ -166,6 +166,11 @@ func (tx *Tx) ListChangedDeliveries(limit int) ([]DeliveryKey, error) {
 	return listRows(tx, decodeDeliveryKey, "SELECT message, contact FROM deliveries WHERE review_at != 0 AND review_at = ? LIMIT ?", reviewAfterChange, limit)
 }
 
+// ListMessagesAwaitingQuery returns the messages with a delivery whose last decision needs a query.
+func (tx *Tx) ListMessagesAwaitingQuery() ([]int64, error) {
+	return listRows(tx, decodeColumn[int64], "SELECT DISTINCT message FROM deliveries INDEXED BY deliveries_by_review WHERE review_at != 0 AND review_at = ?", reviewByQuery)
+}
+
 // ListDueDeliveries returns the deliveries that need a review or a query by now, or whose review time was computed on
 // a clock that was far ahead. includesUnconfirmed adds every open one without a valid receipt that is not queued.
 func (tx *Tx) ListDueDeliveries(now time.Time, includesUnconfirmed bool) ([]DeliveryKey, error) {

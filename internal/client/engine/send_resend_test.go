@@ -5,10 +5,9 @@ import (
 	"testing"
 
 	"example.org/vostok/client/types"
-	"example.org/vostok/internal/knownissue"
 )
 
-func TestKnownIssueSendLeavesEarlierChatAtADeadAddress(t *testing.T) {
+func TestSendThatLearnsANewAddressResendsEarlierChat(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	bob.importDevice(alice)
 	relays.Stop(1)
@@ -23,13 +22,8 @@ func TestKnownIssueSendLeavesEarlierChatAtADeadAddress(t *testing.T) {
 	})
 	alice.refreshedAt.Store(nil)
 	alice.sendText(bob, "2", types.MessageStateSubmitted)
-	relays.WaitUntil("the second message has arrived", func() bool {
+	relays.WaitUntil("both messages have arrived", func() bool {
 		syncDevices(bob)
-		return slices.Contains(bob.listInbox(), "2")
-	})
-	knownissue.ExpectFailure(t, slices.Contains(bob.listInbox(), "1"), "inbox = %q, expected the first message too", bob.listInbox())
-	relays.WaitUntil("a sync has sent the first message again", func() bool {
-		syncDevices(alice, bob)
-		return slices.Contains(bob.listInbox(), "1")
+		return slices.Equal(bob.listInbox(), []string{"1", "2"})
 	})
 }
