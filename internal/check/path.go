@@ -293,7 +293,7 @@ func (d *delivery) findSourceCause(from *device, at, horizon time.Duration, curr
 		// Until a mailbox that has the mail is lost, or unlisted, the sender has no reason to use another address.
 		for _, uploaded := range d.listUploadedLists(held, at) {
 			for index, target := range uploaded.relays {
-				if held.acquired <= at && d.faults.isUp(target, at) && d.faults.losesMail(target, at, horizon) && slices.Contains(known.mailboxes, uploaded.mailboxes[index]) {
+				if held.acquired <= at && uploaded.version < known.version && d.faults.isUp(target, at) && d.faults.losesMail(target, at, horizon) && slices.Contains(known.mailboxes, uploaded.mailboxes[index]) {
 					known = uploaded
 				}
 			}
