@@ -62,3 +62,19 @@ The holders and their lease still deliver the first copy. From its confirmation 
 | Give the repeat the former ID, and let the returning relay query before it forwards | The repeat can be under way at that moment. A sibling that has missed the former address finds its own ID absent, and repeats. |
 | The same, and the mailbox drops the later copy by its ID | It has no race, but lets whoever knows an ID make a relay drop mail, and adds a scan to each late forward |
 | A relay that was down at the move forwards no earlier update | A short outage would then make Reach depend on the sender's device |
+
+## A drain that bypasses the known list
+
+A contact moved twice and crashed in the second move, after redirecting the first drain and before writing the locator. The sender's update went from the first
+address straight to the third. The sender knew only the second, found the update absent there and repeated it, and the second drain added that copy.
+
+| Option | Outcome |
+|---|---|
+| Start the newest drain first | Not built. The second address answers `absent` whether it drains or not. |
+| Forward from address to address | Not built. Mail would depend on every relay in between. |
+| Write the locator before a drain is redirected, and look the contact up when a forward is first found absent | Chosen. The lookup then returns the list that has the mail. A first drain does not wait. |
+
+## An added address and a relay that closes
+
+Two generated schedules reported an update as two hours late. It had reached the contact's only known mailbox in time, and that relay closed before anyone read it, so the checker
+never saw the copy. Its rule for that case takes the addresses that the upload may have had, but a later list replaced the earlier one in the loop. It now keeps the oldest. The product was right.

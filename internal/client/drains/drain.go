@@ -178,6 +178,12 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 		c.Records.SelectClockOffset(ctx, a, offsets)
 		reply.IsDeviceOnline = len(offsets) > 0
 	}
+	// A redirected drain bypasses the list that contacts know. They find their mail absent there, and
+	// repeat it unless their lookup returns the new list.
+	if len(obligation.Goal.Request.ForwardTo) > 0 && !slices.Contains(a.State.GetLastListChange().Removed, obligation.Login.Address) {
+		_, err := c.Records.ReconcileLocator(ctx, false)
+		c.LogFailure(ctx, "write locator record", err)
+	}
 	crashpoint.Reach("client.drain.before-request")
 	// A relay that is merely busy says when to return. An order would add to its load.
 	for busyCount := 0; ; busyCount++ {

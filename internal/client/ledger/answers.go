@@ -139,7 +139,8 @@ func (d *decider) applyNegativeAnswers() {
 	if len(routes)+len(uncertain) == 0 {
 		d.AbsentSince = time.Time{}
 	} else if d.AbsentSince.IsZero() {
-		d.AbsentSince = d.input.Now
+		// The drain may have forwarded the copy to a newer list than the known one.
+		d.AbsentSince, d.NeedsLookup = d.input.Now, d.NeedsLookup || len(uncertain) > 0
 	}
 	for _, listed := range d.input.Addresses {
 		if to := listed.Address; len(uncertain[to]) == 0 && len(routes[to]) > 0 {

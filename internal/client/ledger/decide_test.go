@@ -180,7 +180,7 @@ func TestDecide(t *testing.T) {
 			}
 			s.applyAnswers(handedOver)
 		}, outcome{state: StateRefused, isUnreached: true}},
-		{"a drain gets time to forward", func(s *scenario) { s.storeDelivery(); s.moveRecipient(); s.applyAnswers(absent) }, pending},
+		{"a drain gets time to forward", func(s *scenario) { s.storeDelivery(); s.moveRecipient(); s.applyAnswers(absent) }, outcome{state: StatePending, needsLookup: true}},
 		{"what a drain has not forwarded in time is resent", func(s *scenario) {
 			s.storeDelivery()
 			s.moveRecipient()
@@ -231,12 +231,12 @@ func TestDecide(t *testing.T) {
 			s.moveRecipientAfter(2*day, false)
 			s.input.Domains[old.Domain()] = rolledBackDomain
 			s.applyAnswers(absent)
-		}, pending},
+		}, outcome{state: StatePending, needsLookup: true}},
 		{"a move with fetched IDs closes no receipt", func(s *scenario) {
 			s.storeDelivery()
 			s.moveRecipientAfter(2*day, true)
 			s.applyAnswers(absent)
-		}, pending},
+		}, outcome{state: StatePending, needsLookup: true}},
 		{"an address that has refused forwards nothing", func(s *scenario) {
 			s.submitDelivery()
 			s.bounceDelivery("550 retired")
@@ -267,7 +267,7 @@ func TestDecide(t *testing.T) {
 			s.submitDelivery()
 			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseMailboxFull))
 		}, resent},
-		{"a delivery without known targets waits", func(s *scenario) { s.Delivery = Delivery{}; s.applyAnswers(absent) }, pending},
+		{"a delivery without known targets waits", func(s *scenario) { s.Delivery = Delivery{}; s.applyAnswers(absent) }, outcome{state: StatePending, needsLookup: true}},
 		{"a queued delivery is not resent", func(s *scenario) { s.submitDelivery(); s.applyAnswers(queued, absentAtSecond) }, pending},
 		{"a late delivery causes lookups", func(s *scenario) { s.submitDelivery(); s.advanceClock(time.Minute); s.applyAnswers(queued) }, unreached},
 		{"a relay that cannot connect is bypassed", func(s *scenario) {
