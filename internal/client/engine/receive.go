@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/fetch"
+	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/locate"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -134,6 +135,12 @@ func (c *Client) applyContent(tx *store.Tx, mailbox profile.Address, incoming *c
 	}
 	if err := chat.CheckSignature(tx, incoming); err != nil || incoming.Err != nil || received.Kind != pgpmime.KindChat {
 		return err
+	}
+	// The sibling ignores the removed member's changes that it had not fetched, and this device may have applied them.
+	if received.Sender.Fingerprint() == c.Fingerprint() && group.GetRemovedMember(received.Headers) != "" {
+		if err := c.Siblings.RequestComparison(tx); err != nil {
+			return err
+		}
 	}
 	return c.Chat.ApplyChat(tx, mailbox, incoming)
 }
