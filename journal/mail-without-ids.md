@@ -25,6 +25,21 @@ An update that was over 30 days old at the upgrade was at first closed without a
 returned 40 days after a restore of the contact's relay then resent chat but not the update. Silent contacts fetch late, so age is no evidence, and such an update is now a handover like any other.
 Closing it only for contacts who had moved since still lost it for one who had left a dead relay. Each such contact now gets one repeat.
 
-## What remains
+## A rollback within a run
 
-A rollback to a copy from the same run, which no witness detects, loses such chat unnoticed.
+A snapshot of a running relay has the running epoch and generation, so neither the lineage nor a witness shows the rollback. It lost what an earlier client had sent since.
+The relay's disk is the same as after a crash.
+
+| Option | Outcome |
+|---|---|
+| Repeat all such chat at the upgrade | Not built. Delta Chat shows a message again that its user has deleted. |
+| Keep the relay's position at the device's first survey | Not built. It misses a rollback before the device's upgrade, which is the usual order. |
+| Renew the witnesses' generation every minute | Not built. It misses the last minute, and costs every relay 4,320 writes a day. |
+| A peer's mark that is ahead proves the rollback | Not built. It misses mail within one relay. |
+| A crash resets the origin | Not built. The first crash would repeat all mail from before the relay's upgrade, which every later snapshot has. |
+| The start of the first run without a clean stop, as a second time in the lineage | Chosen. Only what an earlier client sends to an upgraded relay is repeated, once, and only if that relay has crashed. |
+
+An empty file marks the run. A row would need a flush on a follower, and a commit at the stop would fail on a leader that has lost its term.
+
+For an update, only the time of the change is known. One that an earlier holder delivered after the start of the crashed run, for a change from before it, is not repeated.
+Neither is mail that a relay without a witness loses with a whole run, between two clean stops, before the sender's device has seen that run.

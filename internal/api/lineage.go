@@ -5,12 +5,15 @@ import "slices"
 const (
 	// MaxEpochCount is the number of epochs that a relay remembers.
 	MaxEpochCount = 64
-	// MaxLineageLength includes the origin.
-	MaxLineageLength = MaxEpochCount + 1
+	// MaxLineageLength includes the two elements with times.
+	MaxLineageLength = MaxEpochCount + 2
 )
 
-// originEpoch marks the element with the origin. No relay selects it, because it is even.
-const originEpoch Epoch = 1 << 63
+// These mark the elements whose Sequence is a Unix time. No relay selects them, because they are even.
+const (
+	originEpoch     Epoch = 1 << 63
+	crashedRunEpoch Epoch = 1<<63 + 2
+)
 
 // Epoch is a random, odd number that a relay selects at each start and each change of leader.
 type Epoch uint64
@@ -24,7 +27,7 @@ type Position struct {
 
 // Lineage is the commit history that a relay's store contains, newest epoch first. The first
 // element is the running epoch. Each other one is the last position of its epoch that the store has,
-// except that the origin follows them.
+// except that the elements with times follow them.
 type Lineage []Position
 
 // GetEpoch returns the running epoch, or 0 for an empty lineage.
@@ -48,17 +51,30 @@ func (l Lineage) Contains(position Position) bool {
 
 // GetOrigin returns the Unix time of the store's creation or last known loss, or 0 if that is unknown. It
 // stands in for a position only for mail that has no delivery ID, and so no receipt.
-func (l Lineage) GetOrigin() uint64 {
-	if len(l) == 0 || l[len(l)-1].Epoch != originEpoch {
-		return 0
-	}
-	return l[len(l)-1].Sequence
-}
+func (l Lineage) GetOrigin() uint64 { return l.getTime(originEpoch) }
 
 // WithOrigin returns l with an origin of at least origin. It does not modify l.
 func (l Lineage) WithOrigin(origin uint64) Lineage {
-	if origin <= l.GetOrigin() {
+	return l.withTime(originEpoch, max(origin, l.GetOrigin()))
+}
+
+// GetCrashedRunStart returns the Unix time at which the store's first run without a clean stop began, or 0 if
+// there is none. A rollback to a snapshot of a running relay looks like that, so later mail without an ID may be lost.
+func (l Lineage) GetCrashedRunStart() uint64 { return l.getTime(crashedRunEpoch) }
+
+// WithCrashedRunStart returns l with start as the result of GetCrashedRunStart. It does not modify l.
+func (l Lineage) WithCrashedRunStart(start uint64) Lineage { return l.withTime(crashedRunEpoch, start) }
+
+func (l Lineage) getTime(marker Epoch) uint64 {
+	if index := slices.IndexFunc(l, func(element Position) bool { return element.Epoch == marker }); index >= 0 {
+		return l[index].Sequence
+	}
+	return 0
+}
+
+func (l Lineage) withTime(marker Epoch, unixTime uint64) Lineage {
+	if unixTime == l.getTime(marker) {
 		return l
 	}
-	return append(slices.DeleteFunc(slices.Clone(l), func(end Position) bool { return end.Epoch == originEpoch }), Position{originEpoch, origin})
+	return append(slices.DeleteFunc(slices.Clone(l), func(element Position) bool { return element.Epoch == marker }), Position{marker, unixTime})
 }

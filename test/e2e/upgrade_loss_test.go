@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -54,4 +55,33 @@ func TestChatAndUpdateOfAnEarlierReleaseAreSentAgainAfterARestore(t *testing.T) 
 			})
 		})
 	}
+}
+
+// The relays are upgraded before the sender, so the chat has no ID. No witness detects a snapshot of the same run.
+func TestChatOfAnEarlierReleaseIsSentAgainAfterARollbackWithinARun(t *testing.T) {
+	u := startUpgradeTest(t, releases[2])
+	alice, carol := u.createUser("Alice", formerDomain), u.createUser("Carol", offlineDomain)
+	alice.importCards(carol.exportCard())
+	u.stopRelays()
+	u.program, carol.program = executable, executable
+	u.runCommand("sim", "up", "--dir", u.directory)
+	carol.importCards(alice.exportCard())
+	u.waitUntilSettled()
+
+	store, snapshot := filepath.Join(u.directory, offlineDomain, "store"), filepath.Join(u.directory, "snapshot")
+	u.signalRelays(syscall.SIGSTOP, offlineDomain)
+	waitUntil(t, func() error { return errors.Join(os.RemoveAll(snapshot), os.CopyFS(snapshot, os.DirFS(store))) })
+	u.signalRelays(syscall.SIGCONT, offlineDomain)
+	alice.requireSuccess("send", "Carol", "lost")
+	u.waitUntilSettled()
+	u.stopRelays()
+	requireNoError(t, errors.Join(os.RemoveAll(store), os.Rename(snapshot, store)))
+	u.runCommand("sim", "up", "--dir", u.directory)
+
+	alice.program = executable
+	waitUntil(t, func() error {
+		_, _ = alice.run(nil, "sync") // A relay may still be unreachable for another.
+		_, _ = carol.run(nil, "sync")
+		return compareLists("Carol's inbox", carol.listInbox(), []string{"lost"})
+	})
 }

@@ -120,12 +120,14 @@ func (u *upgradeTest) getRelayStatus(domain string) (status relay.Status) {
 	return status
 }
 
-func (u *upgradeTest) killRelays(domains ...string) {
+func (u *upgradeTest) killRelays(domains ...string) { u.signalRelays(syscall.SIGKILL, domains...) }
+
+func (u *upgradeTest) signalRelays(signal syscall.Signal, domains ...string) {
 	file, err := network.ReadFile(u.networkFile)
 	requireNoError(u.t, err)
 	for _, node := range file.Relays {
 		if slices.Contains(domains, node.Domain) {
-			requireNoError(u.t, syscall.Kill(node.PID, syscall.SIGKILL))
+			requireNoError(u.t, syscall.Kill(node.PID, signal))
 		}
 	}
 }

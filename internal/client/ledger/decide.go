@@ -107,7 +107,7 @@ func Decide(delivery Delivery, input Input) Decision {
 		d.decideCancellation()
 	case d.hasValidReceipt() && !d.isRecheckDue() && len(d.Resend.To) == 0:
 		d.waitForRecheck()
-	case d.Receipt.IsHandover() && d.isReachable(d.Receipt.Address) && !input.Domains.mayHaveLost(d.Receipt) && (!d.AwaitsLink || d.getReceiptDomainState() != api.DomainUp):
+	case d.Receipt.IsHandover() && d.isReachable(d.Receipt.Address) && !input.Domains.mayHaveLost(d.Receipt, d.estimateArrival()) && (!d.AwaitsLink || d.getReceiptDomainState() != api.DomainUp):
 		d.decideHandover()
 	case input.Key == KeyMissing:
 		d.State, d.Reason = StatePending, "the recipient's key has not arrived"
@@ -154,6 +154,15 @@ func (d *decider) hasReachableAddress() bool {
 
 func (d *decider) hasValidReceipt() bool {
 	return d.isListed(d.Receipt.Address) && d.input.Domains.IsReceiptValid(d.Receipt)
+}
+
+// estimateArrival returns the Unix time by which mail without an ID was stored. CheckedAt is that of its confirmation
+// only for chat that has had no recheck; for an update it is that of the upgrade.
+func (d *decider) estimateArrival() int64 {
+	if d.input.IsUpdate || d.RecheckCount > 0 {
+		return d.Receipt.SentAt
+	}
+	return max(d.Receipt.SentAt, d.CheckedAt.Unix())
 }
 
 func (d *decider) getReceiptDomainState() api.DomainState {

@@ -34,11 +34,19 @@ func (d Domains) IsReceiptValid(receipt Receipt) bool {
 	return (domain.State == api.DomainUp || domain.State == api.DomainUnlinked) && !receipt.IsHandover() && domain.Lineage.Contains(receipt.Position)
 }
 
-// mayHaveLost reports whether the relay of receipt has had a loss since it took mail without an ID.
-func (d Domains) mayHaveLost(receipt Receipt) bool {
-	domain := d[receipt.Address.Domain()]
-	return receipt.SentAt != 0 && domain.State == api.DomainUp &&
-		(uint64(receipt.SentAt) < domain.Lineage.GetOrigin() || receipt.Position.Epoch != 0 && !domain.Lineage.Contains(receipt.Position))
+// mayHaveLost reports whether the relay of receipt may have lost mail without an ID, which it took by the Unix time storedBy.
+func (d Domains) mayHaveLost(receipt Receipt, storedBy int64) bool {
+	switch domain := d[receipt.Address.Domain()]; {
+	case receipt.SentAt == 0 || domain.State != api.DomainUp:
+		return false
+	case uint64(receipt.SentAt) < domain.Lineage.GetOrigin():
+		return true
+	case receipt.Position.Epoch != 0:
+		return !domain.Lineage.Contains(receipt.Position)
+	default:
+		crashedRunStart := domain.Lineage.GetCrashedRunStart()
+		return crashedRunStart != 0 && crashedRunStart <= uint64(storedBy)
+	}
 }
 
 // IsFlagged reports whether only an answer of the relay of listed is evidence.

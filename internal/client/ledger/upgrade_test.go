@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/knownissue"
 )
 
 func TestChatWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
@@ -15,12 +14,15 @@ func TestChatWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
 		lineages []api.Lineage
 		isResent bool
 	}{
-		"restart":                          {[]api.Lineage{{{Epoch: 1}}, restarted}, false},
-		"outdated lineage":                 {[]api.Lineage{restarted, {{Epoch: 1}}}, false},
-		"restore before the submission":    {[]api.Lineage{restarted.WithOrigin(earlier)}, false},
-		"restore before the first lineage": {[]api.Lineage{restarted.WithOrigin(later)}, true},
-		"restore within an epoch":          {[]api.Lineage{{{Epoch: 1}}, restarted.WithOrigin(later)}, true},
-		"rollback that the relay misses":   {[]api.Lineage{{{Epoch: 1}}, {{Epoch: 3}}}, true},
+		"restart":                           {[]api.Lineage{{{Epoch: 1}}, restarted}, false},
+		"outdated lineage":                  {[]api.Lineage{restarted, {{Epoch: 1}}}, false},
+		"restore before the submission":     {[]api.Lineage{restarted.WithOrigin(earlier)}, false},
+		"restore before the first lineage":  {[]api.Lineage{restarted.WithOrigin(later)}, true},
+		"restore within an epoch":           {[]api.Lineage{{{Epoch: 1}}, restarted.WithOrigin(later)}, true},
+		"crash of a later run":              {[]api.Lineage{restarted.WithCrashedRunStart(later)}, false},
+		"rollback within a run":             {[]api.Lineage{{{Epoch: 1}}, restarted.WithCrashedRunStart(earlier)}, true},
+		"rollback before the first lineage": {[]api.Lineage{restarted.WithCrashedRunStart(earlier).WithOrigin(1)}, true},
+		"rollback that the relay misses":    {[]api.Lineage{{{Epoch: 1}}, {{Epoch: 3}}}, true},
 	} {
 		s := newScenario(t)
 		s.Delivery, s.input.Domains = Delivery{State: StateDelivered, Receipt: Receipt{Address: old, SentAt: now.Unix()}, CheckedAt: now}, Domains{}
@@ -35,15 +37,4 @@ func TestChatWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
 			t.Errorf("%s: the decision is %+v, expected a resend: %t", name, s.Decision, test.isResent)
 		}
 	}
-}
-
-// The relay had stored the chat at sequence 9 of epoch 1, and starts on a copy from sequence 5. Without a position, that equals a restart.
-func TestKnownIssueRollbackWithinARunLosesChatWithoutAnID(t *testing.T) {
-	s := newScenario(t)
-	s.Delivery, s.input.Domains = Delivery{State: StateDelivered, Receipt: Receipt{Address: old, SentAt: now.Unix()}, CheckedAt: now}, Domains{}
-	for _, lineage := range []api.Lineage{{{Epoch: 1}}, {{Epoch: 3}, {Epoch: 1, Sequence: 5}}} {
-		s.input.Domains[old.Domain()] = Domain{State: api.DomainUp, Lineage: s.input.Domains[old.Domain()].FollowLineage(lineage)}
-		s.decideAgain()
-	}
-	knownissue.ExpectFailure(t, s.NeedsQuery || len(s.SendTo) > 0, "the decision is %+v, expected a query or a resend", s.Decision)
 }

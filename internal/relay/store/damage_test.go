@@ -75,6 +75,9 @@ func TestOneNodeLosesNothingSilently(t *testing.T) {
 	})
 	for index, fault := range faults {
 		for _, state := range []string{"stopped", "killed", "running"} {
+			if state == "stopped" && fault.Kind == "store/"+runMarkerPrefix+"N" {
+				continue // A stopped store has no such file.
+			}
 			t.Run(fault.String()+" while "+state, func(t *testing.T) {
 				t.Parallel()
 				for seed := range *damageSeedCount {

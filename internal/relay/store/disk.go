@@ -51,6 +51,7 @@ type Disk struct {
 	files         *segment.Files
 	rowCache      *rowCache
 	gate          gate
+	runMarker     runMarker
 
 	// ctx ends when the Disk is closed, and intactRows also when rows are damaged.
 	ctx, intactRows          context.Context
@@ -117,6 +118,10 @@ func openDisk(directory string, options Options, mode diskMode) (*Disk, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), d.waitUnlessFailed(d.closeFiles))
 	}
 	if mode != modeCopy {
+		// A full disk must not prevent the start.
+		if err := d.openRunMarker(); err != nil {
+			d.logger.Warn("cannot mark the store as running", "error", err)
+		}
 		d.goroutines.Go(d.runCollector)
 		d.goroutines.Go(d.runScrubber)
 	}
@@ -182,6 +187,7 @@ func (d *Disk) Close() error {
 	return d.waitUnlessFailed(func() error {
 		d.gate.operations.Wait()
 		d.goroutines.Wait()
+		d.removeRunMarker()
 		return errors.Join(d.flush(), d.closeFiles())
 	})
 }

@@ -18,6 +18,8 @@ var (
 	formerEpochsKey = NewKey(tableLineage).AppendByte(2)
 	// originKey has the result of api.Lineage.GetOrigin. If it is missing, the next epoch is the origin.
 	originKey = NewKey(tableLineage).AppendByte(3)
+	// crashedRunKey has the result of api.Lineage.GetCrashedRunStart.
+	crashedRunKey = NewKey(tableLineage).AppendByte(4)
 )
 
 // minLineageDuration spaces the lineages that damage begins, each of which makes all senders query.
@@ -44,7 +46,8 @@ func (s *Store) beginEpoch(ctx context.Context, hasLostBlobs bool) error {
 		formerEpochs, _, epochsErr := readPositions(tx, formerEpochsKey)
 		_, hasAbandoned, abandonedErr := tx.Get(newAbandonmentKey)
 		origin, originErr := GetUint(tx, originKey)
-		if err := errors.Join(positionErr, epochsErr, abandonedErr, originErr); err != nil {
+		crashedRunStart, crashErr := GetUint(tx, crashedRunKey)
+		if err := errors.Join(positionErr, epochsErr, abandonedErr, originErr, crashErr); err != nil {
 			return err
 		}
 		lineage := api.Lineage{{Epoch: api.Epoch(rand.Uint64() | 1)}}
@@ -58,8 +61,12 @@ func (s *Store) beginEpoch(ctx context.Context, hasLostBlobs bool) error {
 			origin = uint64(max(s.disk.options.Clock.Now().Unix(), 0))
 			tx.SetUint(originKey, origin)
 		}
+		if local := s.disk.runMarker.crashedRunStart; local != 0 && (crashedRunStart == 0 || local < crashedRunStart) {
+			crashedRunStart = local
+			tx.SetUint(crashedRunKey, local)
+		}
 		tx.Set(formerEpochsKey, encodePositions(lineage[1:]...))
-		s.nextHistory = history{lineage.WithOrigin(origin), lineage[0]}
+		s.nextHistory = history{lineage.WithCrashedRunStart(crashedRunStart).WithOrigin(origin), lineage[0]}
 		return nil
 	})
 }

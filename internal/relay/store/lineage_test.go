@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -79,5 +80,24 @@ func TestPositionCoversCallbacksAndViews(t *testing.T) {
 	expected := api.Position{Epoch: previous.Epoch, Sequence: previous.Sequence + 1}
 	if inCallback != expected || inView != expected || s.GetPosition() != expected {
 		t.Errorf("positions are %v in the callback, %v in the view and %v afterwards, expected %v", inCallback, inView, s.GetPosition(), expected)
+	}
+}
+
+func TestLineageOfASnapshotNamesTheStartOfItsRun(t *testing.T) {
+	original, start := vfs.NewCrashableMem(), uint64(time.Now().Unix())
+	s := openInNewEpoch(t, original)
+	snapshot := original.CrashClone(vfs.CrashCloneCfg{})
+	requireNoError(t, s.Close())
+	if actual := openInNewEpoch(t, original).GetLineage().GetCrashedRunStart(); actual != 0 {
+		t.Errorf("GetCrashedRunStart after a clean stop = %d, expected 0", actual)
+	}
+	end := uint64(time.Now().Unix())
+	requireNoError(t, openTestStore(t, snapshot).Close()) // An offline command.
+	for range 2 {
+		s = openInNewEpoch(t, snapshot)
+		if actual := s.GetLineage().GetCrashedRunStart(); actual < start || actual > end {
+			t.Errorf("GetCrashedRunStart of the snapshot = %d, expected %d to %d", actual, start, end)
+		}
+		requireNoError(t, s.Close())
 	}
 }
