@@ -20,10 +20,13 @@ a revision, the time of its last change, and a copy replaces the whole state if 
 **A drain's copy includes the account.** Keys are secret and cannot be listed, so the recovery reads only the accounts of the backup. A user who signed
 up and left after the backup never logs in, and their mail was deferred until it expired. A deferral or a new account now starts a lookup, of at most 256 addresses a second.
 
+**Restrictions have a copy of their own.** A restore undid every later ban and deletion. The deletion is recovered as a ban, because an operator may restore in order to
+undo it, and a second deletion would then destroy the only copy of the mail. A lookup that follows a login is repeated until the witnesses answer, since nothing else reports that account again.
+
 **One witness per value,** chosen by its key, and the next after a failure. Three would triple the cost during a shutdown, for the case that two relays lose their disks together.
 
 **Cost,** by calculation: one record write for each start, change and end of a drain, beside the 6 record operations of a holder alone. A shutdown with 350,000 movers stores about
-90 MB on each of three witnesses, whose quota is 2 GiB. A restore reads three records per account. For 30 days after it, a sign-up with a chosen name waits for the witnesses, up to 5 s.
+90 MB on each of three witnesses, whose quota is 2 GiB. A restore reads six records per account. For 30 days after it, a sign-up with a chosen name waits for the witnesses, up to 5 s.
 
 **Tests.** `relaytest` turns the copies off, because its tests of restores check what a device repairs, and would race with the recovery.
 The tests in `relay/witness_copies_test.go` turn them on. The simulator and all tests of real processes have them.

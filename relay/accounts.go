@@ -3,6 +3,7 @@ package relay
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -246,21 +247,16 @@ func applyAccountAction(tx *store.Tx, set *services, owner address.Address, acti
 	if holder.State == account.Deleted && action != AccountDelete {
 		return fmt.Errorf("account %s is deleted", owner)
 	}
-	stopsMail := action == AccountBan || action == AccountDelete
-	if set.queue.SetBanned(tx, owner, stopsMail); stopsMail {
-		if err := set.drains.Cancel(tx, owner); err != nil {
-			return err
-		}
-	}
 	switch action {
 	case AccountSuspend:
-		return set.accounts.Restrict(tx, owner, account.Suspended)
+		return set.drains.Restrict(tx, owner, account.Suspended)
 	case AccountBan:
-		return set.accounts.Restrict(tx, owner, account.Banned)
+		return set.drains.Restrict(tx, owner, account.Banned)
 	case AccountResume:
-		return set.accounts.Restrict(tx, owner, account.Unrestricted)
+		return set.drains.Restrict(tx, owner, account.Unrestricted)
 	case AccountDelete:
-		return set.mailboxes.DeleteAccount(tx, owner)
+		// A restore recovers only the ban, because its purpose may be to undo the deletion.
+		return errors.Join(set.drains.Restrict(tx, owner, account.Banned), set.mailboxes.DeleteAccount(tx, owner))
 	default:
 		return fmt.Errorf("unknown action %q", action)
 	}

@@ -180,3 +180,43 @@ func TestRestoredRelayForwardsForAnAccountThatIsNewerThanTheBackup(t *testing.T)
 		t.Errorf("the owner's login finds %d messages, expected 1", len(messages))
 	}
 }
+
+func TestRestoredRelayRecoversRestrictionsAndBansDeletedAccounts(t *testing.T) {
+	relays := startRelayWithCopies(t)
+	manageAccount := func(owner api.Credentials, action relay.AccountAction) string {
+		info, err := relays.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Address: owner.Address.String(), Action: action})
+		requireNoError(t, err)
+		return info.State
+	}
+	suspended, banned, resumed, deleted := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0)
+	manageAccount(resumed, relay.AccountBan)
+	restore := backUpRelay(t, relays)
+	deletedNewer := relays.CreateAccount(0)
+	for owner, action := range map[api.Credentials]relay.AccountAction{
+		suspended: relay.AccountSuspend, banned: relay.AccountBan, resumed: relay.AccountResume, deleted: relay.AccountDelete, deletedNewer: relay.AccountDelete,
+	} {
+		manageAccount(owner, action)
+	}
+	waitForCopies(relays)
+	restore()
+	_, _ = relays.API().CreateAccount(t.Context(), deletedNewer) // The ban may precede the reply.
+	for owner, expected := range map[api.Credentials]string{suspended: "suspended", banned: "banned", resumed: "active", deleted: "banned", deletedNewer: "banned"} {
+		waitWithRetries(relays, fmt.Sprintf("%s is %s", owner.Address, expected), func() bool { return manageAccount(owner, relay.AccountShow) == expected })
+	}
+}
+
+// The login creates the account, so no mail for it is deferred, and nothing reports it again.
+func TestRestoredRelayRepeatsALookupThatNoWitnessHasAnswered(t *testing.T) {
+	relays := startRelayWithCopies(t)
+	restore := backUpRelay(t, relays)
+	mover, target := relays.CreateAccount(0), relays.CreateAccount(1)
+	_, err := relays.Server(0).SetForward(t.Context(), relay.Forward{Address: mover.Address.String(), ForwardTo: []string{target.Address.String()}})
+	requireNoError(t, err)
+	waitForCopies(relays)
+	restore()
+	relays.Stop(1)
+	_, err = relays.API().CreateAccount(t.Context(), mover)
+	requireNoError(t, err)
+	relays.Restart(1)
+	waitWithRetries(relays, "the forward is back", func() bool { return len(getForwardTargets(t, relays, mover)) == 1 })
+}

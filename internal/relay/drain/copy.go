@@ -3,6 +3,7 @@ package drain
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -22,17 +23,29 @@ const (
 	copyPageSize = timerBatchSize
 	// lostAccountInterval separates the pages of RecoverLostAccounts, which any sender can fill.
 	lostAccountInterval = time.Second
+	// maxFailedLookups bounds the memory while a witness does not answer.
+	maxFailedLookups = 1 << 16
 )
 
+// lookupBackoff spaces the repeats of the lookups of RecoverLostAccounts.
+var lookupBackoff = clock.Backoff{Initial: 10 * time.Second, Max: time.Hour}
+
 func formatCopyName(owner address.Address) string { return "address " + owner.Local() }
+
+func formatRestrictionName(owner address.Address) string { return "restriction " + owner.Local() }
 
 // KeepCopies puts each later change of an address in copies. Call it before the first transaction.
 func (s *Service) KeepCopies(copies account.Copies, wallClock *clock.Clock) {
 	s.copies, s.wallClock, s.lostAccounts = copies, wallClock, make(chan address.Address, copyPageSize)
+	s.hasLostAccounts = make(chan struct{}, 1)
 	s.options.Mailboxes.OnPossiblyLostAccount(func(owner address.Address) {
 		select {
 		case s.lostAccounts <- owner:
 		default: // The next deferred mail for owner reports it again.
+		}
+		select {
+		case s.hasLostAccounts <- struct{}{}:
+		default:
 		}
 	})
 }
@@ -77,42 +90,66 @@ func (s *Service) ApplyCopies(ctx context.Context) (failure error) {
 // RecoverLostAccounts applies, until ctx ends, the copies of the addresses that ApplyCopies cannot list
 // because their accounts are newer than the store. It learns of them from their mail and logins.
 func (s *Service) RecoverLostAccounts(ctx context.Context) {
-	for {
-		var owners []address.Address
-		select {
-		case <-ctx.Done():
-			return
-		case owner := <-s.lostAccounts:
-			owners = append(owners, owner)
-		}
+	// A login reports its account only once, so a failed lookup is repeated.
+	failed := map[address.Address]bool{}
+	var retryAt time.Time
+	for failureCount := 0; s.wallClock.WaitUntil(ctx, retryAt, s.hasLostAccounts) == nil; {
+		owners := map[address.Address]bool{}
 		for range len(s.lostAccounts) {
-			owners = append(owners, <-s.lostAccounts)
+			owners[<-s.lostAccounts] = true
 		}
-		slices.Sort(owners)
-		if err := s.applyCopiesOf(ctx, slices.Compact(owners)); err != nil {
-			s.options.Logger.Debug("cannot recover the drains of lost accounts", "error", err)
+		if !retryAt.IsZero() && !retryAt.After(s.wallClock.Now()) {
+			maps.Copy(owners, failed)
+			failed, retryAt = map[address.Address]bool{}, time.Time{}
 		}
-		_ = s.wallClock.Sleep(ctx, lostAccountInterval) // The select checks ctx.
+		for page := range slices.Chunk(slices.Sorted(maps.Keys(owners)), copyPageSize) {
+			if err := s.applyCopiesOf(ctx, page); err != nil && len(failed) < maxFailedLookups {
+				s.options.Logger.Debug("cannot recover the drains of lost accounts", "error", err)
+				for _, owner := range page {
+					failed[owner] = true
+				}
+			}
+			_ = s.wallClock.Sleep(ctx, lostAccountInterval) // The loop condition checks ctx.
+		}
+		if len(failed) == 0 || !s.options.Mailboxes.IsRecovering() {
+			failed, retryAt, failureCount = map[address.Address]bool{}, time.Time{}, 0
+		} else if retryAt.IsZero() {
+			retryAt, failureCount = s.wallClock.Now().Add(lookupBackoff.Delay(failureCount)), failureCount+1
+		}
 	}
 }
 
 // applyCopiesOf applies the copies that it gets, also if a witness has not answered.
 func (s *Service) applyCopiesOf(ctx context.Context, owners []address.Address) error {
-	var names []string
+	var stateNames, restrictionNames []string
 	for _, owner := range owners {
-		names = append(names, formatCopyName(owner))
+		stateNames, restrictionNames = append(stateNames, formatCopyName(owner)), append(restrictionNames, formatRestrictionName(owner))
 	}
-	values, err := s.copies.Get(ctx, names...)
-	if !slices.ContainsFunc(values, func(value []byte) bool { return value != nil }) {
+	states, stateErr := s.copies.Get(ctx, stateNames...)
+	restrictions, err := s.copies.Get(ctx, restrictionNames...)
+	if err = errors.Join(stateErr, err); !slices.ContainsFunc(slices.Concat(states, restrictions), func(value []byte) bool { return value != nil }) {
 		return err
 	}
 	return errors.Join(err, s.options.Store.Update(ctx, func(tx *store.Tx) error {
 		isMinimal, err := account.IsMinimal(tx)
-		for index := 0; index < len(values) && err == nil && !isMinimal; index++ {
-			err = s.applyCopy(tx, owners[index], values[index])
+		for index := 0; index < len(owners) && err == nil && !isMinimal; index++ {
+			// A lifted ban must precede the state, and the state may create the account.
+			owner, restriction := owners[index], restrictions[index]
+			err = errors.Join(s.applyRestriction(tx, owner, restriction), s.applyCopy(tx, owner, states[index]), s.applyRestriction(tx, owner, restriction))
 		}
 		return err
 	}))
+}
+
+// applyRestriction gives the account of owner, if there is one, the restriction in value.
+func (s *Service) applyRestriction(tx *store.Tx, owner address.Address, value []byte) error {
+	row := store.NewDecoder(value, copyVersion)
+	restriction := account.Restriction(row.ReadUint())
+	holder, found, err := s.options.Accounts.Get(tx, owner)
+	if err != nil || !found || row.Finish() != nil || holder.State == account.Deleted || holder.Restriction == restriction {
+		return err
+	}
+	return s.Restrict(tx, owner, restriction)
 }
 
 // applyCopy replaces the state of owner if value has a greater version, or an equal one and a greater revision.

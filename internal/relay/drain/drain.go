@@ -48,6 +48,7 @@ type Queue interface {
 	HandleResults(kind queue.Kind, handler queue.ResultHandler)
 	GetDestination(domain string) queue.Destination
 	HasLost(domain string, firstSequence, lastSequence uint64) bool
+	SetBanned(tx *store.Tx, owner address.Address, isBanned bool)
 }
 
 // Options are the dependencies and settings of a Service.
@@ -84,9 +85,10 @@ type Service struct {
 	censusExpires time.Time
 	wakeLossScan  chan struct{}
 	// These are nil without KeepCopies.
-	copies       account.Copies
-	wallClock    *clock.Clock
-	lostAccounts chan address.Address
+	copies          account.Copies
+	wallClock       *clock.Clock
+	lostAccounts    chan address.Address
+	hasLostAccounts chan struct{}
 
 	// The remaining fields belong to the transaction that is running.
 	routes       *keytable.Cache[route] // by local part

@@ -33,7 +33,8 @@ func (q *localQueue) HandleResults(kind queue.Kind, handler queue.ResultHandler)
 	}
 }
 
-func (q *localQueue) HasLost(string, uint64, uint64) bool { return false }
+func (q *localQueue) HasLost(string, uint64, uint64) bool        { return false }
+func (q *localQueue) SetBanned(*store.Tx, address.Address, bool) {}
 func (q *localQueue) GetDestination(string) queue.Destination {
 	return queue.Destination{IsConnected: true}
 }

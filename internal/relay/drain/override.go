@@ -85,9 +85,19 @@ func (s *Service) FollowRelayList(tx *store.Tx, owner address.Address, addresses
 	})
 }
 
-// Cancel ends the drain of owner in tx, whatever the state of the account.
-func (s *Service) Cancel(tx *store.Tx, owner address.Address) error {
-	return s.modifyState(tx, owner, func(current *state) error { return s.applyOverride(tx, current, nil) })
+// Restrict replaces the restriction of owner's account. account.Banned also ends its drain and its queued mail.
+func (s *Service) Restrict(tx *store.Tx, owner address.Address, restriction account.Restriction) error {
+	isBanned := restriction == account.Banned
+	if s.options.Queue.SetBanned(tx, owner, isBanned); isBanned {
+		if err := s.modifyState(tx, owner, func(current *state) error { return s.applyOverride(tx, current, nil) }); err != nil {
+			return err
+		}
+	}
+	if s.copies != nil {
+		value := store.NewEncoder(copyVersion).PutUint(uint64(restriction)).Bytes()
+		tx.OnCommit(func() { s.copies.Put(formatRestrictionName(owner), value) })
+	}
+	return s.options.Accounts.Restrict(tx, owner, restriction)
 }
 
 // NeedsSignedUpdates implements mailbox.Forwarder. An address with an override

@@ -75,6 +75,8 @@ func (d *scriptedDrain) GetDestination(string) queue.Destination {
 	return queue.Destination{IsConnected: true}
 }
 
+func (d *scriptedDrain) SetBanned(*store.Tx, address.Address, bool) {}
+
 func (d *scriptedDrain) HasLost(_ string, first, last uint64) (hasLost bool) {
 	d.runLocked(func() { hasLost = first <= d.lostSequence && d.lostSequence <= last })
 	return hasLost
