@@ -106,6 +106,9 @@ func Decide(input Input) (decisions []Decision) {
 
 func (input Input) decide(current address.Address) Decision {
 	relay, connection := input.Relays[current.Domain()], input.Connections[current]
+	if relay.isNoticeWithdrawn() {
+		relay.Notice = nil
+	}
 	seed := hmac.New(sha256.New, input.Secret[:])
 	seed.Write([]byte(current))
 	random := rand.New(rand.NewChaCha8([32]byte(seed.Sum(nil))))

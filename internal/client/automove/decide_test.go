@@ -83,6 +83,10 @@ func decideFor(t *testing.T, mailbox address.Address, edits ...inputEdit) Decisi
 func TestDecideSelectsCauseTimeAndTargets(t *testing.T) {
 	type edits = []inputEdit
 	closing, secondAddress := withNotice("old.test", 40*day, "new.test"), withChange("second", 50*day, "me@other.test")
+	probed := editRelay("old.test", func(relay *Relay) { relay.IsProbed = true })
+	oldNotice := editRelay("old.test", func(relay *Relay) {
+		relay.Notice = &api.ShutdownNotice{AnnouncedAt: testTime.Add(-2 * day), Date: testTime.Add(day), SuggestedRelays: []string{"new.test"}}
+	})
 	reportOutage := func(duration time.Duration) *api.OutageReport {
 		return &api.OutageReport{Duration: api.Duration(duration)}
 	}
@@ -123,6 +127,13 @@ func TestDecideSelectsCauseTimeAndTargets(t *testing.T) {
 		"a manual address of two hours": {
 			edits: edits{withChange("manual", 2*time.Hour, "me@new.test", ownAddress), withNotice("new.test", day, "next.test")}, address: "me@new.test",
 			cause: types.AutoMoveCauseShutdown, latest: time.Hour, targets: []string{"next.test"},
+		},
+		"a notice that a partner has seen withdrawn": {edits: edits{oldNotice, withSilence(0, reportOutage(0)), probed}},
+		"a notice that no partner has seen": {
+			edits: edits{oldNotice, withSilence(0, reportOutage(2*day-time.Hour)), probed}, cause: types.AutoMoveCauseShutdown, earliest: -2 * day, latest: -day, targets: []string{"new.test", "partner.test"},
+		},
+		"a notice of a relay that nobody probes": {
+			edits: edits{oldNotice, withSilence(0, reportOutage(0))}, cause: types.AutoMoveCauseShutdown, earliest: -2 * day, latest: -day, targets: []string{"new.test", "partner.test"},
 		},
 		"an offline device":          {edits: edits{withSilence(30*day, nil)}},
 		"only the device is cut off": {edits: edits{withSilence(30*day, reportOutage(0))}},

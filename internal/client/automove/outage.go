@@ -4,22 +4,26 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/profile"
 )
 
 // FetchOutage asks observers about the relay at domain, and returns the longest outage and the latest
-// closing date that any reports. It returns nil if none answers, as when the device is offline.
-func FetchOutage(ctx context.Context, client *api.Client, observers []string, domain string) (combined *api.OutageReport) {
+// closing date that any reports. It returns nil if none answers, as when the device is offline. isProbed
+// is true if one of them is a partner of that relay.
+func FetchOutage(ctx context.Context, client *api.Client, observers []string, domain string) (combined *api.OutageReport, isProbed bool) {
 	ctx, cancel := context.WithTimeout(ctx, profile.DirectReadTimeout)
 	defer cancel()
 	reports := make([]*api.OutageReport, len(observers))
+	var hasReport atomic.Bool
 	var requests sync.WaitGroup
 	for index, observer := range observers {
 		requests.Go(func() {
 			if report, err := client.GetOutage(ctx, observer, domain); err == nil || api.HasCode(err, api.CodeNotFound) {
 				reports[index] = &report
+				hasReport.CompareAndSwap(false, err == nil)
 			}
 		})
 	}
@@ -31,5 +35,5 @@ func FetchOutage(ctx context.Context, client *api.Client, observers []string, do
 			}
 		}
 	}
-	return combined
+	return combined, hasReport.Load()
 }

@@ -17,6 +17,8 @@ const (
 	relaysStateName = "relay_infos"
 	// clockTolerance is the difference up to which two clocks count as equal.
 	clockTolerance = time.Minute
+	// maxProbeAge is how long before the start of a reported outage a partner has had its last answer.
+	maxProbeAge = 2 * time.Hour
 )
 
 // Relay is what a device remembers of one of its relays. No mail adds to it.
@@ -31,6 +33,8 @@ type Relay struct {
 	HasAnswered bool      `json:"has_answered,omitempty"`
 	// Outage combines what the observers said after that request had failed. It is nil if none answered.
 	Outage *api.OutageReport `json:"outage,omitempty"`
+	// IsProbed is true if one of those observers probes the relay.
+	IsProbed bool `json:"is_probed,omitempty"`
 	// Failure says why the last attempt to leave the relay has failed.
 	Failure string `json:"failure,omitempty"`
 }
@@ -80,8 +84,16 @@ func RecordInfo(tx *store.Tx, domain string, info api.Info, now time.Time) error
 }
 
 // RecordSilence stores that the relay at domain has not answered. outage is nil unless an observer has.
-func RecordSilence(tx *store.Tx, domain string, outage *api.OutageReport, now time.Time) error {
-	return updateRelay(tx, domain, func(relay *Relay) { relay.AskedAt, relay.HasAnswered, relay.Outage = now, false, outage })
+func RecordSilence(tx *store.Tx, domain string, outage *api.OutageReport, isProbed bool, now time.Time) error {
+	return updateRelay(tx, domain, func(relay *Relay) {
+		relay.AskedAt, relay.HasAnswered, relay.Outage, relay.IsProbed = now, false, outage, isProbed
+	})
+}
+
+// isNoticeWithdrawn reports whether a partner has had a later answer from the relay than its Notice, without a closing date.
+func (r Relay) isNoticeWithdrawn() bool {
+	return r.Notice != nil && r.IsProbed && r.Outage.ClosingDate.IsZero() &&
+		r.AskedAt.Add(r.ClockOffset-time.Duration(r.Outage.Duration)-maxProbeAge).After(r.Notice.AnnouncedAt)
 }
 
 // RecordWithdrawal cancels the move that the notice of the relay at domain has planned.

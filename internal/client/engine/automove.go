@@ -197,8 +197,8 @@ func (c *Client) askRelay(ctx context.Context, decision automove.Decision) error
 		return err
 	}
 	domain := decision.Address.Domain()
-	outage := automove.FetchOutage(ctx, c.API, decision.Observers, domain)
-	if err := c.Store.Update(ctx, func(tx *store.Tx) error { return automove.RecordSilence(tx, domain, outage, c.Clock.Now()) }); err != nil {
+	outage, isProbed := automove.FetchOutage(ctx, c.API, decision.Observers, domain)
+	if err := c.Store.Update(ctx, func(tx *store.Tx) error { return automove.RecordSilence(tx, domain, outage, isProbed, c.Clock.Now()) }); err != nil {
 		return err
 	}
 	return c.Records.SearchAccountRecord(ctx, slices.Compact(slices.Sorted(slices.Values(slices.Concat(decision.Observers, decision.Targets)))))
