@@ -89,7 +89,7 @@ func (c *Client) GetInviteLink(groupID string) (string, error) {
 }
 
 // WithdrawInviteLink invalidates what GetInviteLink has returned for groupID on any of the
-// user's devices.
+// user's devices. If the relays cannot store that, it takes effect on this device and returns an error.
 func (c *Client) WithdrawInviteLink(groupID string) error {
 	return c.device.WithdrawInviteLink(groupID)
 }

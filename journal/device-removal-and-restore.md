@@ -34,3 +34,9 @@ The blocking device discarded it, and siblings showed it, because they learn of 
 | **Spare what arrived before the block, while the block is unpublished** | Equals a block that fetches first. A fast clock shows only mail that the siblings show anyway. |
 
 Mail that arrives between the block and its publication is still shown by the siblings alone. Agreement on it needs one of the rejected options.
+
+## A link that was withdrawn offline
+
+Only the lost device had the withdrawal, so a restore revived the link. Ending all links at a restore, as `8252bf8` did, breaks every printed one. Pausing them until the user confirms
+loses the joins in between. The fault was that the command reported success for something that no relay had. It now fails unless most copies of the account record have the withdrawal,
+and a restored device reads half of them before it answers.

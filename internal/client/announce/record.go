@@ -72,6 +72,20 @@ func (a *Account) ListRecordHosts() []string {
 	return hosts
 }
 
+// IsPublished reports whether most copies of the account record have the present state, so that a
+// device which reads half of them finds it. It is true if no relay keeps records.
+func (a *Account) IsPublished() bool {
+	digest, currentCount, hostCount := a.State.Digest(), 0, 0
+	for _, host := range a.ListRecordHosts() {
+		if known := a.Progress.Copies[host]; known.Digest == digest {
+			currentCount, hostCount = currentCount+1, hostCount+1
+		} else if !known.IsUnsupported {
+			hostCount++
+		}
+	}
+	return hostCount == 0 || 2*currentCount > hostCount
+}
+
 // ApplySiblingWrite merges a copy that the device has watched, and reports
 // whether a reconciliation is needed.
 func ApplySiblingWrite(a *Account, result CopyResult, now time.Time) bool {

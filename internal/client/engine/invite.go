@@ -2,7 +2,11 @@ package engine
 
 import (
 	"context"
+	"errors"
 )
+
+var errUnpublishedWithdrawal = errors.New("the link is withdrawn only on this device, because too few of your relays answer; " +
+	"your other devices and a restored backup still answer it until you repeat this or 'vostok sync' succeeds")
 
 // GetInviteLink is the method of package client. It first reads what siblings have withdrawn.
 func (c *Client) GetInviteLink(groupID string) (string, error) {
@@ -23,9 +27,14 @@ func (c *Client) WithdrawInviteLink(groupID string) error {
 	if err := c.Chat.WithdrawInviteLink(groupID); err != nil {
 		return err
 	}
-	_, err := c.announceChange(ctx, false)
+	_, err := c.announceChange(ctx, true)
 	c.LogFailure(context.Background(), "withdraw the link on your other devices", err)
-	return nil
+	a, err := c.Records.ReadAccount()
+	// Without a record relay, a restore ends all links.
+	if err == nil && !a.IsPublished() && (a.State.HasSiblings() || len(a.State.ListRecordRelays()) > 0) {
+		return errUnpublishedWithdrawal
+	}
+	return err
 }
 
 // publishInviteEnd writes the account record if this account has ended a link to groupID, so that no

@@ -113,3 +113,22 @@ func TestStatusListsAJoinUntilTheInviterAnswers(t *testing.T) {
 		t.Errorf("GetStatus has the joins %+v and the error %v, expected none", status.PendingJoins, err)
 	}
 }
+
+func TestWithdrawalOfALinkFailsUntilARestoreCannotUndoIt(t *testing.T) {
+	relays, alice, _ := startChat(t, 2)
+	withdrawn, err := alice.GetInviteLink("")
+	requireNoError(t, err)
+	backup := alice.writeBackup()
+	relays.Stop(0)
+	if err := alice.WithdrawInviteLink(""); !errors.Is(err, errUnpublishedWithdrawal) {
+		t.Fatalf("WithdrawInviteLink without a relay returned %v, expected errUnpublishedWithdrawal", err)
+	}
+	if current, err := alice.GetInviteLink(""); err != nil || current == withdrawn {
+		t.Errorf("GetInviteLink returned the withdrawn link, or the error %v", err)
+	}
+	relays.Restart(0)
+	relays.WaitUntil("the relays have a withdrawal", func() bool { return alice.WithdrawInviteLink("") == nil })
+	if current, err := alice.restoreFrom(backup, false).GetInviteLink(""); err != nil || current == withdrawn {
+		t.Errorf("GetInviteLink of the restored device returned the withdrawn link, or the error %v", err)
+	}
+}

@@ -63,34 +63,19 @@ func removeBackupLocation(t *testing.T, path string) {
 	requireNoError(t, errors.Join(err, plaintext.Close(), os.WriteFile(path, output.Bytes(), 0o600)))
 }
 
-func TestKnownIssueRestoreLacksTheStateOfInviteLinks(t *testing.T) {
-	t.Parallel()
-	// An earlier release ended a group's link at a removal without a record of it, so keeping the link could readmit that member.
-	t.Run("backup of an earlier release", func(t *testing.T) {
-		group, alice, _, _ := startGroup(t)
-		contactLink, contactErr := alice.GetInviteLink("")
-		groupLink, err := alice.GetInviteLink(group.ID)
-		requireNoError(t, errors.Join(contactErr, err))
-		backup := alice.writeBackup()
-		removeBackupLocation(t, backup)
-		restored := alice.restoreFrom(backup, false)
-		if current, err := restored.GetInviteLink(""); err != nil || current != contactLink {
-			t.Errorf("GetInviteLink returned a new one-to-one link, or the error %v", err)
-		}
-		current, err := restored.GetInviteLink(group.ID)
-		requireNoError(t, err)
-		knownissue.ExpectFailure(t, current == groupLink, "the group has a new link, expected the earlier one")
-	})
-	// Only the lost device has the withdrawal.
-	t.Run("offline withdrawal", func(t *testing.T) {
-		_, alice, _ := startChat(t, 2)
-		withdrawn, err := alice.GetInviteLink("")
-		requireNoError(t, err)
-		backup := alice.writeBackup()
-		// The method of the service uses no network.
-		requireNoError(t, alice.Chat.WithdrawInviteLink(""))
-		current, err := alice.restoreFrom(backup, false).GetInviteLink("")
-		requireNoError(t, err)
-		knownissue.ExpectFailure(t, current != withdrawn, "the restored device answers the withdrawn link")
-	})
+// An earlier release ended a group's link at a removal without a record of it, so keeping the link could readmit that member.
+func TestKnownIssueRestoreEndsTheGroupLinksOfAnEarlierRelease(t *testing.T) {
+	group, alice, _, _ := startGroup(t)
+	contactLink, contactErr := alice.GetInviteLink("")
+	groupLink, err := alice.GetInviteLink(group.ID)
+	requireNoError(t, errors.Join(contactErr, err))
+	backup := alice.writeBackup()
+	removeBackupLocation(t, backup)
+	restored := alice.restoreFrom(backup, false)
+	if current, err := restored.GetInviteLink(""); err != nil || current != contactLink {
+		t.Errorf("GetInviteLink returned a new one-to-one link, or the error %v", err)
+	}
+	current, err := restored.GetInviteLink(group.ID)
+	requireNoError(t, err)
+	knownissue.ExpectFailure(t, current == groupLink, "the group has a new link, expected the earlier one")
 }
