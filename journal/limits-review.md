@@ -27,8 +27,11 @@ relays that know no other, now need an operator who has named neither.
 | A blocked Delta Chat user gets a hidden address | Share it with no group while one is blocked | Whoever retires a locator has usually blocked somebody, so new members would lose mail as in the other row, and the refusal would show the block |
 | A removed member's addition stays | Whoever saw both removes the new member | Every such device would announce a removal in its user's name. The result equals an addition just before the removal, which the remover could not have known of either. |
 | An offline block applies later on siblings | They erase what followed the block | A slow clock on the blocking device would erase earlier mail on all devices |
-| A restore revives a link that was withdrawn offline | End all links at a restore, as `8252bf8` did | That breaks every printed link after each restore, to cover a withdrawal that no other device has seen either |
 | A restore removes both clones | Remove neither | The lost one then holds back mail for 180 days. It is the same limit with the other wrong result. |
 | A stopped clock expires an unsent message | Start timers at the submission | A message could then be sent after it should have disappeared |
 
 The other rows cost a repeat or a delay, and their arguments stand as written.
+
+## One test for each limit
+
+Eight rows stated three limits: a relay without a witness, the changes of a former member, and a hidden address in a group with Delta Chat. Their 12 tests are now the cases of three tables, unchanged.

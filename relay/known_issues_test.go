@@ -14,9 +14,21 @@ import (
 	"example.org/vostok/relay/relaytest"
 )
 
-// In all these tests, no other relay can be the witness.
+func TestKnownIssueOldCopyServesWithoutAWitness(t *testing.T) {
+	t.Parallel()
+	for name, check := range map[string]func(*testing.T){
+		"a stranger takes a chosen name":       checkTakeoverOfAChosenName,
+		"a chosen name is locked out":          checkLockoutOfAChosenName,
+		"a second restore lowers UIDs":         checkUIDsAfterASecondRestore,
+		"a copy from before the growth serves": checkCopyFromBeforeTheGrowth,
+		"a drain is lost":                      checkDrainAfterARestore,
+		"a stopped drain returns":              checkStoppedDrainAfterARollback,
+	} {
+		t.Run(name, check)
+	}
+}
 
-func TestKnownIssueStrangerTakesAChosenNameAfterARestore(t *testing.T) {
+func checkTakeoverOfAChosenName(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	restore := backUpRelay(t, relays)
@@ -27,7 +39,7 @@ func TestKnownIssueStrangerTakesAChosenNameAfterARestore(t *testing.T) {
 	knownissue.ExpectFailure(t, err != nil, "the relay gave %s to another password", stranger.Address)
 }
 
-func TestKnownIssueRestoreLocksOutAChosenName(t *testing.T) {
+func checkLockoutOfAChosenName(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	restore := backUpRelay(t, relays)
@@ -39,7 +51,7 @@ func TestKnownIssueRestoreLocksOutAChosenName(t *testing.T) {
 	knownissue.ExpectFailure(t, err == nil, "the owner's login returned %v", err)
 }
 
-func TestKnownIssueRestoreWithoutItsRecordOrAWitnessLowersUIDs(t *testing.T) {
+func checkUIDsAfterASecondRestore(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	alice, historyDirectory := relays.CreateAccount(0), t.TempDir()
@@ -52,7 +64,7 @@ func TestKnownIssueRestoreWithoutItsRecordOrAWitnessLowersUIDs(t *testing.T) {
 	knownissue.ExpectFailure(t, after.UID >= before.UID, "the cursor went from %+v to %+v", before, after)
 }
 
-func TestKnownIssueCopyFromBeforeTheGrowthServesWithoutAWitness(t *testing.T) {
+func checkCopyFromBeforeTheGrowth(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	login, directory, copyDirectory := relays.CreateAccount(0), relays.Config(0).Directory, t.TempDir()
@@ -65,7 +77,7 @@ func TestKnownIssueCopyFromBeforeTheGrowthServesWithoutAWitness(t *testing.T) {
 	knownissue.ExpectFailure(t, err != nil, "the copy accepts mail without the other nodes")
 }
 
-func TestKnownIssueRestoreLosesADrain(t *testing.T) {
+func checkDrainAfterARestore(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	mover, target, sender := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0)
@@ -77,4 +89,25 @@ func TestKnownIssueRestoreLosesADrain(t *testing.T) {
 	relays.WaitUntilSettled()
 	count := len(relays.FetchMail(target))
 	knownissue.ExpectFailure(t, count == 1, "the new address has %d messages, expected 1", count)
+}
+
+// No device connects after the rollback, so none repeats the request that stops the drain.
+func checkStoppedDrainAfterARollback(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	owner, target, directory, copyDirectory := relays.CreateAccount(0), relays.CreateAccount(1), relays.Config(0).Directory, t.TempDir()
+	_, err := relays.API().PutDrain(t.Context(), owner, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
+	requireNoError(t, err)
+	relays.Stop(0)
+	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copyDirectory, os.DirFS(directory))))
+	relays.Restart(0)
+	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
+	relays.Stop(0)
+	requireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
+	relays.RestartWithoutWitnesses(0)
+	drainCount := relays.GetStatus(0).Drains
+	relays.Clock().Jump(31 * day)
+	relays.WaitUntil("every drain has ended", func() bool { return relays.GetStatus(0).RetiredAddresses == drainCount })
+	retiredCount := relays.GetStatus(0).RetiredAddresses
+	knownissue.ExpectFailure(t, retiredCount == 0, "%d addresses are retired, expected 0", retiredCount)
 }

@@ -12,7 +12,7 @@ The MAC's key derives from the DKIM key. A key in the store would be missing fro
 
 **Rejected.** Closing sign-up after a restore locks the owners out too. An address that is a hash of its password needs no relay secret, but proves no admission, and does nothing for Delta Chat.
 
-**What remains.** A name that the app or the operator chose carries no proof, and the relay cannot tell its owner from a newcomer. That includes the accounts that clients of earlier releases create. `TestKnownIssueStrangerTakesAChosenNameAfterARestore` and `TestKnownIssueRestoreLocksOutAChosenName` show both sides.
+**What remains.** A name that the app or the operator chose carries no proof, and the relay cannot tell its owner from a newcomer. That includes the accounts that clients of earlier releases create. `TestKnownIssueOldCopyServesWithoutAWitness` and `TestKnownIssueOldCopyServesWithoutAWitness` show both sides.
 
 **Tests.** `TestOnlyItsOwnerCreatesALostAccountAgain`, `TestRepeatedSignUpCreatesOneAccount`.
 

@@ -9,5 +9,5 @@
 | A forward needs the author's DKIM signature | For a withdrawn key the relay signs in the author's place. It does so for [imported mail](imported-mail-not-forwarded.md) too |
 | A restore loses a drain | Open while no device of the owner is online. Vostok senders repeat what the restore lost, and later mail waits at the old address. Repeating the order from the new relay would be a new protocol, and was not attempted |
 
-`TestKnownIssueRestoreLosesADrain` shows the open one. Only the devices knew that drain: the restored relay has no trace of it, and the new one was never told.
+`TestKnownIssueOldCopyServesWithoutAWitness` shows the open one. Only the devices knew that drain: the restored relay has no trace of it, and the new one was never told.
 The mail is late, not lost, unless every device has forgotten the address. A closing relay [no longer claims](closing-relay-claims.md) to have forwarded the mail of a lost drain.

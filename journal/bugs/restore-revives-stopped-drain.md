@@ -8,7 +8,7 @@ from a backup that has the drain. A month later chat was refused permanently, in
 **Fix.** It sends it again when it notices a restore or a rollback. Checking at each login was rejected: it would also undo an operator's `relay forward`,
 and fight a sibling that has another list with the same version.
 
-**What remains.** The relay cannot know of the stop if no device connects before the drain ends (`TestKnownIssueRestoreRevivesAStoppedDrain`, `TestKnownIssueRollbackRevivesAStoppedDrain`), or if the operator had stopped it. This is the converse of
+**What remains.** The relay cannot know of the stop if no device connects before the drain ends (`TestKnownIssueRestoreRevivesAStoppedDrain`, `TestKnownIssueOldCopyServesWithoutAWitness`), or if the operator had stopped it. This is the converse of
 a [lost drain](k65-drain-and-the-only-copy.md).
 
 **Test.** The schedule `restore-revives-stopped-drain`. **Cost.** One request per restore and address that may have drained.

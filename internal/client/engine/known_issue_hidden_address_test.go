@@ -8,9 +8,19 @@ import (
 	"example.org/vostok/internal/knownissue"
 )
 
+func TestKnownIssueAdderDoesNotKnowWhoMayHaveAHiddenAddress(t *testing.T) {
+	t.Parallel()
+	for name, check := range map[string]func(*testing.T){
+		"a new member lacks it":  checkUnsharedHiddenAddress,
+		"a blocked user gets it": checkSharedHiddenAddress,
+	} {
+		t.Run(name, check)
+	}
+}
+
 // The mover has not written to the group since the move, so only their devices know whether the new member may have the address. Until one has synced,
 // the member writes to the retired one, and Delta Chat does not repeat that.
-func TestKnownIssueNewMemberLacksAHiddenAddressUntilTheMoverSyncs(t *testing.T) {
+func checkUnsharedHiddenAddress(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)
 	erin := createTestDevice(t, alice.relays, 1)
 	bob.importDevice(erin)
@@ -23,7 +33,7 @@ func TestKnownIssueNewMemberLacksAHiddenAddressUntilTheMoverSyncs(t *testing.T) 
 }
 
 // The adder cannot tell a blocked contact from a new member whose first messages would be lost without the address.
-func TestKnownIssueAdditionOfABlockedDeltaChatUserRevealsASharedAddress(t *testing.T) {
+func checkSharedHiddenAddress(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)
 	mallory := bob.importOtherProgram("mallory@relay2.test")
 	requireNoError(t, alice.Block(alice.importOtherProgram("mallory@relay2.test")))

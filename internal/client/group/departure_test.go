@@ -3,8 +3,6 @@ package group
 import (
 	"testing"
 	"time"
-
-	"example.org/vostok/internal/knownissue"
 )
 
 // appliesLateRemoval reports whether member 2 applies member 0's removal of subject, which is dated before
@@ -21,10 +19,6 @@ func TestFormerMemberCannotRemoveTheUserByBackdating(t *testing.T) {
 	if appliesLateRemoval(2) {
 		t.Error("a former member has removed the user")
 	}
-}
-
-func TestKnownIssueRemovalThatItsAuthorsDepartureOvertakesIsIgnored(t *testing.T) {
-	knownissue.ExpectFailure(t, appliesLateRemoval(1), "the removed member is still listed")
 }
 
 func TestMemberWhoLeftWithAFastClockAcceptsAnAddition(t *testing.T) {
