@@ -70,21 +70,38 @@ func (c *chat) sendMessage() error {
 	return errors.Join(c.submission.exchange(c.formatTransaction(), "queued", 0), c.inbox.exchange("", "-----END PGP", 1))
 }
 
-// BenchmarkChat sends one message at a time on an otherwise idle relay, 10 ms apart,
+// runOnEachLayout runs a sub-benchmark for a relay of one node, and for one of three.
+func runOnEachLayout(b *testing.B, accountCount int, run func(*testRelay)) {
+	for _, replicated := range [][]string{nil, {domain}} {
+		b.Run(fmt.Sprintf("nodes=%d", 1+2*len(replicated)), func(b *testing.B) {
+			if b.N > 1 { // The harness's trial run has one iteration.
+				run(startRelay(b, accountCount, 0, replicated...))
+			}
+		})
+	}
+}
+
+// BenchmarkIdleRelay waits for b.N seconds.
+func BenchmarkIdleRelay(b *testing.B) {
+	runOnEachLayout(b, 0, func(r *testRelay) {
+		time.Sleep(2 * time.Second) // The work of the start ends.
+		r.reportCPU("cpu-µs/op", func() { time.Sleep(time.Duration(r.b.N) * time.Second) })
+	})
+}
+
+// BenchmarkChat sends one message at a time on an otherwise idle relay, 50 ms apart,
 // so that nothing is shared between messages. Each is pushed and acknowledged.
 func BenchmarkChat(b *testing.B) {
-	if b.N == 1 {
-		return // the harness's trial run
-	}
-	r := startRelay(b, 2, 0)
-	c := r.startChat()
-	r.reportCPU("cpu-µs/op", func() {
-		for range b.N {
-			requireNoError(b, errors.Join(c.sendMessage(), c.acknowledgeMessages()))
-			time.Sleep(10 * time.Millisecond)
-		}
+	runOnEachLayout(b, 2, func(r *testRelay) {
+		c := r.startChat()
+		r.reportCPU("cpu-µs/op", func() {
+			for range r.b.N {
+				requireNoError(r.b, errors.Join(c.sendMessage(), c.acknowledgeMessages()))
+				time.Sleep(50 * time.Millisecond)
+			}
+		})
+		requireNoError(r.b, c.inbox.exchange("tag STATUS INBOX (MESSAGES)\r\ntag LOGOUT\r\n", "(MESSAGES 0)", 0))
 	})
-	requireNoError(b, c.inbox.exchange("tag STATUS INBOX (MESSAGES)\r\ntag LOGOUT\r\n", "(MESSAGES 0)", 0))
 }
 
 func (d device) readUIDValidity() (uidValidity uint32, err error) {
@@ -98,14 +115,10 @@ func (d device) readUIDValidity() (uidValidity uint32, err error) {
 // BenchmarkChatThroughput sends b.N messages in closed loops, one for each pair of users. Each
 // message is submitted, pushed and acknowledged. CPU time is that of all nodes.
 func BenchmarkChatThroughput(b *testing.B) {
-	for _, replicated := range [][]string{nil, {domain}} {
-		for _, pairCount := range []int{64, 512, 2048} {
-			b.Run(fmt.Sprintf("nodes=%d/pairs=%d", 1+2*len(replicated), pairCount), func(b *testing.B) {
-				if b.N > 1 { // The harness's trial run has one iteration.
-					startRelay(b, 2*pairCount, 0, replicated...).measureChatThroughput(pairCount)
-				}
-			})
-		}
+	for _, pairCount := range []int{64, 512, 2048} {
+		b.Run(fmt.Sprintf("pairs=%d", pairCount), func(b *testing.B) {
+			runOnEachLayout(b, 2*pairCount, func(r *testRelay) { r.measureChatThroughput(pairCount) })
+		})
 	}
 }
 

@@ -121,13 +121,16 @@ func seedStore(ctx context.Context, database *store.Store, accountCount, updateC
 		}))
 }
 
-// reportCPU reports the relay's CPU time during work, per iteration.
+// reportCPU reports the CPU time and the context switches of all nodes during work, per iteration.
 func (r *testRelay) reportCPU(unit string, work func()) {
+	countSwitches := func() int64 { return r.processes.CountOperations(r.b.Context())["context_switches"] }
+	switchCount := countSwitches()
 	before, beforeErr := r.processes.MeasureUsage()
 	work()
 	after, afterErr := r.processes.MeasureUsage()
 	requireNoError(r.b, errors.Join(beforeErr, afterErr))
 	r.b.ReportMetric((after.CPUSeconds-before.CPUSeconds)*1e6/float64(r.b.N), unit)
+	r.b.ReportMetric(float64(countSwitches()-switchCount)/float64(r.b.N), strings.Replace(unit, "cpu-µs", "switches", 1))
 }
 
 func (r *testRelay) readResidentKiB() (kibibytes float64) {
