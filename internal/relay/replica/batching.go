@@ -9,7 +9,7 @@ import (
 
 // A round needs only one follower, and costs each node that takes part a wake-up and an
 // fsync. So the leader sends each round to the follower that last answered first, and sends
-// the other one all entries of a tick as one append. See journal/raft-rounds.md.
+// the other one all entries of a stride as one append. See journal/raft-rounds.md.
 const (
 	// A round that lasts 1/hedgeDivisor of a tick goes to both followers after all.
 	hedgeDivisor = 5
@@ -89,9 +89,9 @@ func (l *loop) stopBatching() {
 	l.leadership.batch.follower = nil
 }
 
-// tickBatch follows the heartbeats of a leader's tick.
-func (l *loop) tickBatch() {
-	if l.sendBatch(); l.node.tickCount.Load()%selectionTicks == 0 {
+// tickBatch follows the heartbeats of a leader's stride of tickCount ticks.
+func (l *loop) tickBatch(tickCount int) {
+	if l.sendBatch(); l.node.tickCount.Load()%selectionTicks < uint64(tickCount) {
 		l.stopBatching()
 	}
 }

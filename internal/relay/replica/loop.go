@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -58,6 +59,7 @@ type loop struct {
 	lastResponder uint64
 	// leadership is nil unless Raft is in the leader state.
 	leadership *leadership
+	tickTimer  tickTimer
 	fitness
 	// damage is that of the disk at the last tick.
 	damage store.Damage
@@ -102,8 +104,8 @@ func (l *loop) close() (err error) {
 
 // run returns nil when the node is closed, and otherwise the failure.
 func (l *loop) run() (err error) {
-	ticker := time.NewTicker(l.node.options.TickInterval)
-	defer ticker.Stop()
+	l.tickTimer = tickTimer{time.NewTimer(l.node.options.TickInterval), time.Now(), 1}
+	defer l.tickTimer.Stop()
 	stallDelay := (stallTicks - resumeTicks) * l.node.options.TickInterval
 	stallTimer := time.AfterFunc(stallDelay, l.node.withdraw)
 	defer stallTimer.Stop()
@@ -128,15 +130,9 @@ func (l *loop) run() (err error) {
 			}
 		case <-l.log.disk.Failed():
 			return l.log.disk.Close()
-		case <-ticker.C:
+		case <-l.tickTimer.C:
 			stallTimer.Reset(stallDelay)
-			l.node.tickCount.Add(1)
-			if err = l.tick(); err == nil {
-				err = l.processReady()
-			}
-			if l.leadership != nil {
-				l.tickBatch()
-			}
+			err = l.runStride()
 		case <-hedgeDue:
 			l.stopBatching()
 		case next := <-proposals:
@@ -155,6 +151,7 @@ func (l *loop) run() (err error) {
 		}
 		if err == nil {
 			err = l.processReady()
+			l.shortenStride()
 		}
 	}
 	return err
@@ -349,6 +346,9 @@ func (l *loop) processReady() error {
 		if sendsEarly {
 			l.sendMessages(&ready)
 			l.finishReads(ready.ReadStates)
+			if len(ready.Entries) > 0 && runtime.GOMAXPROCS(0) == 1 {
+				runtime.Gosched() // The senders would otherwise run after the fsync.
+			}
 		}
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			if err := l.installSnapshot(); err != nil {
@@ -397,11 +397,18 @@ func (l *loop) updateLeadership() error {
 }
 
 func (l *loop) sendMessages(ready *raft.Ready) {
+	var lastHeartbeats [NodeCount + 1]*raftpb.Message
 	for _, message := range ready.Messages {
-		remote := l.node.peers[message.GetTo()]
-		if message.GetType() == raftpb.MsgSnap {
+		if message.GetType() == raftpb.MsgHeartbeat {
+			lastHeartbeats[message.GetTo()] = message
+		}
+	}
+	for _, message := range ready.Messages {
+		switch remote := l.node.peers[message.GetTo()]; {
+		case message.GetType() == raftpb.MsgSnap:
 			l.node.startSnapshotTransfer(remote, message)
-		} else if len(ready.CommittedEntries) == 0 || !remote.isCommitNotice(message) {
+		case message.GetType() == raftpb.MsgHeartbeat && message != lastHeartbeats[remote.id]: // The answer to the last one confirms all earlier reads.
+		case len(ready.CommittedEntries) == 0 || !remote.isCommitNotice(message):
 			l.sendMessage(remote, message)
 		}
 	}

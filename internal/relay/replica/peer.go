@@ -43,8 +43,10 @@ type peer struct {
 	// sendQueue holds appends, and controlQueue all other messages.
 	sendQueue, controlQueue chan *raftpb.Message
 	// lastAppend is the latest in sendQueue or in an appendBatch. It belongs to the Raft loop.
-	lastAppend   appendRange
-	latestStream atomic.Pointer[inboundStream]
+	lastAppend appendRange
+	// lastMessageAt is when the Raft loop last took a message of the peer.
+	lastMessageAt time.Time
+	latestStream  atomic.Pointer[inboundStream]
 	// report has RoleUnreachable while there is no outbound stream.
 	report            atomic.Pointer[Report]
 	inbound, outbound connectionSlot
@@ -129,7 +131,7 @@ func (s *connectionSlot) holds(connection net.Conn) bool {
 func (n *Node) maintainStream(remote *peer) {
 	for n.ctx.Err() == nil {
 		err := n.runStream(remote)
-		previous := remote.report.Swap(&Report{Role: RoleUnreachable, Problem: err.Error()})
+		previous := n.setReport(remote, &Report{Role: RoleUnreachable, Problem: err.Error()})
 		if previous.Role != RoleUnreachable && n.ctx.Err() == nil {
 			n.logger.Warn("lost the connection to a node", "node", remote.id, "error", err)
 		}
@@ -163,7 +165,7 @@ func (n *Node) runStream(remote *peer) error {
 			if err := stream.receiveJSON(&report); err != nil {
 				return err
 			}
-			remote.report.Store(&report)
+			n.setReport(remote, &report)
 		}
 	})
 	group.Go(func() error { return sendMessages(ctx, stream, remote.sendQueue) })
@@ -306,6 +308,7 @@ func (n *Node) receiveMessages(remote *peer, inbound *inboundStream, source *cha
 			// A later greeting may come from a process that has forgotten
 			// this message, and was answered without it.
 			if remote.inbound.holds(inbound.connection) {
+				remote.lastMessageAt = time.Now()
 				l.step(message)
 			}
 			return nil
@@ -341,7 +344,7 @@ func (n *Node) answerGreeting(stream *channel, inbound *inboundStream) (*peer, e
 
 // sendReports shows the peer that the stream works, and what this node is doing.
 func (n *Node) sendReports(ctx context.Context, stream *channel) error {
-	for {
+	for interval := min(idleReportInterval, n.getElectionTimeout()); ; {
 		state := n.state.Load()
 		if err := stream.sendJSON(state.Report); err != nil {
 			return err
@@ -349,7 +352,7 @@ func (n *Node) sendReports(ctx context.Context, stream *channel) error {
 		select {
 		case <-state.superseded:
 			sleep(state.leaderContext, min(reportInterval, 3*n.options.TickInterval))
-		case <-time.After(min(idleReportInterval, n.getElectionTimeout())):
+		case <-time.After(time.Until(time.Now().Add(interval).Truncate(interval))): // Both streams share a wake-up.
 		case <-ctx.Done():
 			return ctx.Err()
 		}
