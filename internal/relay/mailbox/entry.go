@@ -304,6 +304,23 @@ func decodeRun(messages []Message, owner address.Address, lastUID uint32, value 
 
 var runBuffers = sync.Pool{New: func() any { return new([]Message) }}
 
+// scanRuns is the function scanRuns for a mailbox whose header is known. The newest run alone,
+// which is all that the delivery and the acknowledgement of chat need, comes from the store's row cache.
+func (current handle) scanRuns(reader store.Reader, firstUID uint32, visit func(lastUID uint32, run []Message) (bool, error)) error {
+	if firstUID == 0 || firstUID+1 != current.tailUID {
+		return scanRuns(reader, current.owner, firstUID, visit)
+	}
+	value, found, err := reader.Get(buildRunKey(current.owner, firstUID))
+	if err != nil || !found {
+		return err
+	}
+	run, err := decodeRun(nil, current.owner, firstUID, value)
+	if err == nil {
+		_, err = visit(firstUID, run)
+	}
+	return err
+}
+
 // scanRuns visits the runs of owner that can have a UID of at least firstUID. The
 // slice is valid only during the call.
 func scanRuns(reader store.Reader, owner address.Address, firstUID uint32, visit func(lastUID uint32, run []Message) (bool, error)) error {

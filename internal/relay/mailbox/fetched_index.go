@@ -111,7 +111,7 @@ func appendFetchedIDs(tx *store.Tx, current handle, week weekNumber, ids []api.D
 	weekKey := buildWeekKey(current.owner, week)
 	openKey := weekKey.AppendUint64(openRowSequence)
 	var open fetchedRow
-	value, found, err := tx.BypassCache().Get(openKey)
+	value, found, err := tx.Get(openKey)
 	if found {
 		open, err = parseFetchedRow(value)
 	}

@@ -213,7 +213,7 @@ func (h *header) recordAccount(holder *account.Account) {
 func (s *Service) scanMessages(reader store.Reader, current handle, firstUID uint32, visit func(*Message) (more bool, err error)) error {
 	firstUID, more := max(firstUID, current.firstUID), true
 	if firstUID < current.tailUID && current.messageCount > current.tailLength {
-		err := scanRuns(reader, current.owner, firstUID, func(_ uint32, run []Message) (_ bool, err error) {
+		err := current.scanRuns(reader, firstUID, func(_ uint32, run []Message) (_ bool, err error) {
 			for index := 0; index < len(run) && more && err == nil; index++ {
 				if run[index].UID >= firstUID {
 					more, err = visit(&run[index])

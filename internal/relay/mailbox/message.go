@@ -157,7 +157,7 @@ func editMessages(tx *store.Tx, current handle, uids []uint32, edit editFunc) (e
 	uids = slices.Sorted(slices.Values(uids))
 	for isSeeking := true; err == nil && isSeeking && len(uids) > 0; {
 		isSeeking = false
-		err = scanRuns(tx, current.owner, uids[0], func(lastUID uint32, run []Message) (bool, error) {
+		err = current.scanRuns(tx, uids[0], func(lastUID uint32, run []Message) (bool, error) {
 			err := editRun(tx, current.owner, lastUID, run, func(message *Message) (bool, error) {
 				if _, isSelected := slices.BinarySearch(uids, message.UID); !isSelected {
 					return true, nil
@@ -224,7 +224,7 @@ func (s *Service) deleteOldest(tx *store.Tx, current handle, isDeleted func(*Mes
 		return false, deleted.add(tx, current, message)
 	}
 	if current.messageCount > current.tailLength {
-		err = scanRuns(tx, current.owner, current.firstUID, func(lastUID uint32, run []Message) (bool, error) {
+		err = current.scanRuns(tx, current.firstUID, func(lastUID uint32, run []Message) (bool, error) {
 			err := editRun(tx, current.owner, lastUID, run, deleteNext)
 			return !isDone && current.messageCount > current.tailLength, err
 		})

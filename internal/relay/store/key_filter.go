@@ -19,7 +19,7 @@ const (
 )
 
 // keyFilter is a blocked Bloom filter of the keys that one table has had. It spares
-// Pebble the first read of each new account and record. It is safe for concurrent use.
+// Pebble the first read of each new account, record and message. It is safe for concurrent use.
 type keyFilter struct {
 	words []atomic.Uint64
 	// since is 0 while the filter is being built, and then the first version whose

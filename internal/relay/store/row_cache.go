@@ -6,7 +6,12 @@ import (
 	"sync/atomic"
 )
 
-const rowCacheShardCount = 16
+const (
+	rowCacheShardCount = 16
+	// maxCachedRunBytes admits the row of one chat message, which is read at once, and keeps
+	// out the long runs of updates, which would displace all other rows.
+	maxCachedRunBytes = 256
+)
 
 // version counts the batches that a Disk has written. It names a state of the rows.
 type version uint64
@@ -58,17 +63,21 @@ func (c *rowCache) endWrite()   { c.finished.Store(c.started.Load()) }
 // recordWrite copies its arguments.
 func (c *rowCache) recordWrite(key []byte, written row) {
 	table := &c.tables[key[0]]
-	if !table.isCached.Load() {
+	isCached, filter := table.isCached.Load(), table.filter.Load()
+	if !isCached && filter == nil {
 		return
 	}
 	hash := maphash.Bytes(c.seed, key)
-	if filter := table.filter.Load(); filter != nil && written.exists {
+	if filter != nil && written.exists {
 		filter.add(hash)
+	}
+	if !isCached {
+		return
 	}
 	shard := &c.shards[hash%rowCacheShardCount]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	if written.exists {
+	if written.exists && (Table(key[0]) != TableMessages || len(written.value) <= maxCachedRunBytes) {
 		shard.rows.put(hash, key, cachedRow{written, version(c.started.Load())})
 	} else {
 		delete(shard.rows.index, hash)
@@ -78,11 +87,12 @@ func (c *rowCache) recordWrite(key []byte, written row) {
 // find returns the state of key in version at, if it is known. The caller owns the value.
 func (c *rowCache) find(key []byte, at version) (result row, found bool) {
 	table := &c.tables[key[0]]
-	if !table.isCached.Load() {
+	filter := table.filter.Load()
+	if !table.isCached.Load() && filter == nil {
 		return row{}, false
 	}
 	hash := maphash.Bytes(c.seed, key)
-	if filter := table.filter.Load(); filter != nil && filter.excludes(hash, at) {
+	if filter != nil && filter.excludes(hash, at) {
 		return row{}, true
 	}
 	shard := &c.shards[hash%rowCacheShardCount]
@@ -131,10 +141,13 @@ func (r cachedReader) getRow(key []byte, shouldCache bool) (result row, err erro
 		return cached, nil
 	}
 	pebbleReadCount.Add(1)
-	if result.value, result.exists, err = r.pebbleReader.Get(key); err != nil || !shouldCache {
+	if result.value, result.exists, err = r.pebbleReader.Get(key); err != nil {
 		return result, err
 	}
-	if cache.recordRead(key, result, r.at); !result.exists {
+	if shouldCache {
+		cache.recordRead(key, result, r.at)
+	}
+	if !result.exists && Table(key[0]) != TableMessages { // That table is too large for a filter.
 		r.disk.countAbsentKey(Table(key[0]))
 	}
 	return result, nil
