@@ -42,7 +42,7 @@ var (
 // Functions run one at a time and see all earlier writes. Those of one [Owner] run
 // in arrival order, and owners share the commit time equally.
 // While the store is busy, those of clients and peers wait up to 50 ms to share an fsync.
-// They run on the store's goroutine, so they must not block, use the network,
+// They run on a goroutine of the store, so they must not block, use the network,
 // or call Update or View. If function returns an error or panics, or if ctx
 // ends before function starts, the transaction has no effect. Once function
 // has started, Update waits for the outcome whatever happens to ctx.
@@ -114,14 +114,17 @@ func (s *Store) runCommitLoop() {
 	defer close(s.stopped)
 	var pace pacer
 	var buffer []byte
-	for s.requests.waitUntilDue() {
-		current := s.executeRequests()
-		if len(current.members) == 0 {
+	ahead := s.startLookahead()
+	defer ahead.close()
+	for len(s.group.members) > 0 || s.requests.waitUntilDue(nil) {
+		s.executeRequests(nil)
+		current := s.group
+		if s.group = (group{}); len(current.members) == 0 {
 			continue
 		}
 		now := time.Now()
-		s.requests.delayUntil(now.Add(pace.chooseInterval(now, current.members, s.overlay.byteCount)))
-		s.advancePosition()
+		s.requests.startCommit(now.Add(pace.chooseInterval(now, current.members, s.overlay.byteCount)), current.ordinary.requestCount > 0)
+		committedHistory := s.advancePosition()
 		changes, err := s.overlay.sealChanges(buffer)
 		if _, isLocal := s.log.(localLog); isLocal && changes != nil && cap(changes) <= 4*maxGroupBytes {
 			buffer = changes
@@ -134,11 +137,13 @@ func (s *Store) runCommitLoop() {
 			err = s.log.Confirm(context.Background())
 		default:
 			commitCount.Add(1)
-			err = s.log.Commit(changes)
+			// After one small transaction, the queue is likely to stay empty.
+			err = ahead.runDuring(len(current.members) > 1 || !current.ordinary.isOpen(), func() error { return s.log.Commit(changes) })
 			if s.failure = err; err == nil {
-				s.publishPosition()
+				s.history.Store(&committedHistory)
 			}
 		}
+		s.overlay.sealed.reset()
 		s.requests.finishGroup(current.members, current.ordinary.elapsed+time.Since(now))
 		// The result of a failed or read-only transaction may depend on an earlier write of the group.
 		for _, pending := range current.members {
@@ -148,13 +153,55 @@ func (s *Store) runCommitLoop() {
 	}
 }
 
-// executeRequests runs the waiting requests that fit into one group against the overlay.
-func (s *Store) executeRequests() (current group) {
-	for {
+// lookahead is a goroutine that runs the transactions of the next group while the commit loop
+// waits for a commit. Only one of the two uses the fields of the commit loop at a time.
+type lookahead struct {
+	// started receives a channel that is closed when the commit has ended.
+	started chan (<-chan struct{})
+	stopped signal
+}
+
+func (s *Store) startLookahead() lookahead {
+	ahead := lookahead{make(chan (<-chan struct{}), 1), newSignal()}
+	go func() {
+		for committed := range ahead.started {
+			for hasGrown := true; hasGrown && s.requests.waitUntilDue(committed); {
+				hasGrown = s.executeRequests(committed)
+			}
+			ahead.stopped.notify()
+		}
+	}()
+	return ahead
+}
+
+// runDuring calls commit, and runs transactions meanwhile if isEnabled.
+func (a lookahead) runDuring(isEnabled bool, commit func() error) error {
+	if isEnabled {
+		committed := make(chan struct{})
+		a.started <- committed
+		defer func() {
+			close(committed)
+			<-a.stopped
+		}()
+	}
+	return commit()
+}
+
+func (a lookahead) close() { close(a.started) }
+
+// executeRequests runs the waiting requests that fit into s.group against the overlay, until
+// stop is closed. stop may be nil.
+func (s *Store) executeRequests(stop <-chan struct{}) (hasGrown bool) {
+	for current := &s.group; ; hasGrown = true {
+		select {
+		case <-stop:
+			return hasGrown
+		default:
+		}
 		previousBytes, start := s.overlay.byteCount, time.Now()
 		pending := s.requests.pop(start, current.urgent.isOpen(), current.allowsOrdinary())
 		if pending == nil {
-			return current
+			return hasGrown
 		}
 		s.executeRequest(pending)
 		usage, byteCount, elapsed := &current.ordinary, s.overlay.byteCount-previousBytes, time.Since(start)

@@ -111,18 +111,14 @@ func ReadPosition(reader Reader) (api.Position, error) {
 	return positions[0], nil
 }
 
-// advancePosition adds the position of the current group to its writes, if it has any.
-func (s *Store) advancePosition() {
+// advancePosition adds the position of the current group to its writes, if it has any. It returns
+// the history as of that group.
+func (s *Store) advancePosition() history {
 	if s.nextHistory.lineage != nil && s.overlay.rows.Len() > 0 {
 		s.nextHistory.position.Sequence++
 		s.overlay.putRow(commitPositionKey, row{encodePositions(s.nextHistory.position), true})
 	}
-}
-
-// publishPosition is called after each successful commit.
-func (s *Store) publishPosition() {
-	committed := s.nextHistory
-	s.history.Store(&committed)
+	return s.nextHistory
 }
 
 func encodePositions(positions ...api.Position) []byte {

@@ -22,15 +22,31 @@ type keyedRow struct {
 	row
 }
 
-// overlay holds the writes of one group on top of the database. Repeated writes of a key
-// become one, and Pebble receives them sorted, which is the order in which its memtable
-// inserts fastest.
-type overlay struct {
+// layer holds the writes of one group. Repeated writes of a key become one, and Pebble
+// receives them sorted, which is the order in which its memtable inserts fastest.
+type layer struct {
 	rows  *btreemap.BTreeMap[[]byte, row]
 	blobs blobChanges
 	// arena holds the keys and values of rows. Later groups reuse it.
 	arena     []byte
 	byteCount int // of all writes, also replaced ones
+}
+
+func newLayer() layer { return layer{rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare)} }
+
+func (l *layer) reset() {
+	l.rows.Clear(true)
+	if l.blobs = (blobChanges{l.blobs.added[:0], l.blobs.deleted[:0], l.blobs.payload[:0]}); cap(l.blobs.payload) > 4*maxGroupBytes {
+		l.blobs.payload = nil
+	}
+	l.arena, l.byteCount = l.arena[:0], 0
+}
+
+// overlay is the state that transactions see: the writes of their group, on top of those of the
+// group that is being committed, on top of the database, which may have the latter already.
+type overlay struct {
+	layer
+	sealed layer
 
 	disk  *Disk
 	batch pebble.Batch // reused by sealChanges
@@ -58,15 +74,17 @@ func newOverlay(disk *Disk) *overlay {
 	memory := disk.memory
 	const referenceCountBytes = 32
 	return &overlay{
-		disk: disk, rows: btreemap.New[[]byte, row](overlayDegree, bytes.Compare),
+		disk: disk, layer: newLayer(), sealed: newLayer(),
 		referenceCounts: map[BlobID]uint64{}, maxReferenceCounts: memory.referenceBytes / referenceCountBytes,
 	}
 }
 
 // getRow returns a row whose value the caller owns.
 func (o *overlay) getRow(key []byte, shouldCache bool) (row, error) {
-	if _, written, found := o.rows.Get(key); found {
-		return written.clone(), nil
+	for _, each := range [...]*layer{&o.layer, &o.sealed} {
+		if _, written, found := each.rows.Get(key); found {
+			return written.clone(), nil
+		}
 	}
 	return o.disk.getLatestRows().getRow(key, shouldCache)
 }
@@ -125,6 +143,13 @@ type visitFunc = func(key, value []byte) (more bool, err error)
 
 // scanRows merges the overlay, as it is now, into a scan of the database.
 func (o *overlay) scanRows(lower, upper []byte, visit visitFunc) error {
+	return o.mergeScan(lower, upper, visit, func(visit visitFunc) error {
+		return o.sealed.mergeScan(lower, upper, visit, func(visit visitFunc) error { return o.disk.getRows().Scan(lower, upper, visit) })
+	})
+}
+
+// mergeScan merges the layer into scanBelow, which scans the same range of the state below it.
+func (l *layer) mergeScan(lower, upper []byte, visit visitFunc, scanBelow func(visitFunc) error) error {
 	stop := btreemap.Max[[]byte]()
 	if upper != nil {
 		if bytes.Compare(lower, upper) >= 0 {
@@ -133,11 +158,11 @@ func (o *overlay) scanRows(lower, upper []byte, visit visitFunc) error {
 		stop = btreemap.LT(upper)
 	}
 	var written []keyedRow
-	for key, value := range o.rows.Ascend(btreemap.GE(lower), stop) {
+	for key, value := range l.rows.Ascend(btreemap.GE(lower), stop) {
 		written = append(written, keyedRow{key, value})
 	}
 	if len(written) == 0 {
-		return o.disk.getRows().Scan(lower, upper, visit)
+		return scanBelow(visit)
 	}
 	more := true
 	visitFirstWritten := func() (err error) {
@@ -147,7 +172,7 @@ func (o *overlay) scanRows(lower, upper []byte, visit visitFunc) error {
 		}
 		return err
 	}
-	err := o.disk.getRows().Scan(lower, upper, func(key, value []byte) (_ bool, err error) {
+	err := scanBelow(func(key, value []byte) (_ bool, err error) {
 		for len(written) > 0 && bytes.Compare(written[0].key, key) <= 0 {
 			replacesKey := bytes.Equal(written[0].key, key)
 			if err := visitFirstWritten(); err != nil || !more || replacesKey {
@@ -163,8 +188,8 @@ func (o *overlay) scanRows(lower, upper []byte, visit visitFunc) error {
 	return err
 }
 
-// sealChanges returns the group's change set, or nil if it wrote nothing, and empties the
-// overlay. No transaction may run until the change set has been committed.
+// sealChanges returns the group's change set, or nil if it wrote nothing, and begins the next
+// group. The caller resets o.sealed once the change set has been committed.
 func (o *overlay) sealChanges(buffer []byte) (changes []byte, err error) {
 	for key, written := range o.rows.Ascend(btreemap.Min[[]byte](), btreemap.Max[[]byte]()) {
 		if written.exists {
@@ -181,11 +206,7 @@ func (o *overlay) sealChanges(buffer []byte) (changes []byte, err error) {
 		changes = o.blobs.encode(buffer, o.batch.Repr())
 	}
 	o.batch.Reset()
-	o.rows.Clear(true)
-	if o.blobs = (blobChanges{o.blobs.added[:0], o.blobs.deleted[:0], o.blobs.payload[:0]}); cap(o.blobs.payload) > 4*maxGroupBytes {
-		o.blobs.payload = nil
-	}
-	o.arena, o.byteCount = o.arena[:0], 0
+	o.layer, o.sealed = o.sealed, o.layer
 	o.endTransaction(true)
 	return changes, err
 }
@@ -195,6 +216,10 @@ func (o *overlay) findBlob(id BlobID) (blocks []byte, size int64, found bool) {
 	if o == nil {
 		return nil, 0, false
 	}
-	blob, found := o.blobs.find(id)
-	return o.blobs.payload[blob.offset:], blob.size, found
+	for _, each := range [...]*layer{&o.layer, &o.sealed} {
+		if blob, found := each.blobs.find(id); found {
+			return each.blobs.payload[blob.offset:], blob.size, true
+		}
+	}
+	return nil, 0, false
 }

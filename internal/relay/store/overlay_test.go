@@ -16,10 +16,20 @@ func TestTransactionReadsMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := openTestStore(t, vfs.NewMem())
 		committed, indexes := map[int]uint64{}, rapid.IntRange(0, 12)
+		var sealedChanges []byte
+		commitSealed := func() {
+			if sealedChanges != nil {
+				requireNoError(t, s.log.Commit(sealedChanges))
+			}
+			sealedChanges = nil
+		}
 		for range 5 {
 			// The test goroutine stands in for the commit loop, which is idle.
 			tx, model := &Tx{overlay: s.overlay}, maps.Clone(committed)
 			for range rapid.IntRange(0, 20).Draw(t, "operationCount") {
+				if rapid.IntRange(0, 9).Draw(t, "commitsPreviousGroup") == 0 {
+					commitSealed()
+				}
 				index, value := indexes.Draw(t, "index"), rapid.Uint64Range(0, 3).Draw(t, "value")
 				tx.SetUint(buildTestKey(index), value)
 				if model[index] = value; value == 0 {
@@ -32,9 +42,9 @@ func TestTransactionReadsMatchModel(t *testing.T) {
 				committed = model
 			}
 			if rapid.Bool().Draw(t, "endsGroup") {
-				if changes := must(s.overlay.sealChanges(nil)); changes != nil {
-					requireNoError(t, s.log.Commit(changes))
-				}
+				commitSealed()
+				s.overlay.sealed.reset()
+				sealedChanges = must(s.overlay.sealChanges(nil))
 			}
 		}
 	})

@@ -120,7 +120,7 @@ func (q *fairQueue) charge(current *flow, cost time.Duration) {
 
 // requestQueue has a fairQueue for chat and one for all other work, so that the share of
 // either does not depend on the number of the other's owners. Any goroutine may push, and
-// one pops.
+// one at a time pops.
 type requestQueue struct {
 	wake signal
 
@@ -211,32 +211,37 @@ func (q *requestQueue) finishGroup(members []*request, ordinaryTime time.Duratio
 	}
 }
 
-// delayUntil makes later ordinary requests of clients and peers wait until start.
-func (q *requestQueue) delayUntil(start time.Time) {
+// startCommit makes later ordinary requests of clients and peers wait until nextCommitAt. If the
+// group hasOrdinary members, chat that is anticipated gets its turn before any further one.
+func (q *requestQueue) startCommit(nextCommitAt time.Time, hasOrdinary bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.nextCommitAt = start
+	if q.nextCommitAt = nextCommitAt; hasOrdinary {
+		q.holdLimit = time.Now().Add(maxHoldTime) // finishGroup sets the final value.
+	}
 }
 
-// waitUntilDue returns false once the queue is closed.
-func (q *requestQueue) waitUntilDue() bool {
+// waitUntilDue returns false once the queue or stop is closed. stop may be nil.
+func (q *requestQueue) waitUntilDue(stop <-chan struct{}) bool {
 	for {
 		q.mutex.Lock()
 		urgentCount, ordinaryCount, isClosed := q.urgent.count, q.ordinary.count, q.isClosed
 		delay := max(time.Until(q.dueAt), time.Until(q.getHoldEnd()))
 		q.mutex.Unlock()
+		var due <-chan time.Time
 		switch {
 		case urgentCount > 0 || ordinaryCount > 0 && delay <= 0:
 			return true
 		case ordinaryCount > 0:
-			select {
-			case <-q.wake:
-			case <-time.After(delay):
-			}
+			due = time.After(delay)
 		case isClosed:
 			return false
-		default:
-			<-q.wake
+		}
+		select {
+		case <-q.wake:
+		case <-due:
+		case <-stop:
+			return false
 		}
 	}
 }

@@ -50,6 +50,8 @@ type Store struct {
 
 	// The remaining fields belong to the commit loop.
 
+	// group has the transactions whose writes are in overlay and not sealed.
+	group   group
 	overlay *overlay
 	failure error // first error of log.Commit
 	// nextHistory becomes history with the next commit.
@@ -77,7 +79,7 @@ func (d *Disk) NewStore(log Log) *Store {
 		disk: d, log: log, logger: d.logger, blobs: newBlobCache(d.memory.blobBytes),
 		requests: newRequestQueue(), stopped: make(chan struct{}), overlay: newOverlay(d),
 	}
-	s.publishPosition()
+	s.history.Store(&history{})
 	d.storeCount.Add(1)
 	go s.runCommitLoop()
 	return s

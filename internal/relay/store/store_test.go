@@ -434,6 +434,42 @@ func TestOverlappingGroupsSeeEachOtherAndFailTogether(t *testing.T) {
 	}
 }
 
+func TestTransactionThatRunsDuringACommitWaitsForItsOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isBlocking atomic.Bool
+		resumeSync := make(chan struct{})
+		s := openTestStore(t, interceptLogSyncs(func() error {
+			if isBlocking.Load() {
+				<-resumeSync
+			}
+			return nil
+		}))
+		requireNoError(t, s.BeginEpoch(t.Context()))
+		var executedCount, confirmedCount atomic.Uint64
+		increment := func(tx *Tx) error {
+			executedCount.Add(1)
+			tx.OnCommit(func() { confirmedCount.Add(1) })
+			return incrementRow(tx, 0)
+		}
+		requireState := func(expected ...uint64) {
+			t.Helper()
+			synctest.Wait()
+			if actual := []uint64{executedCount.Load(), confirmedCount.Load(), readRows(t, s)[0], s.GetPosition().Sequence}; !slices.Equal(actual, expected) {
+				t.Errorf("the executed and confirmed transactions, the row and the position are %v, expected %v", actual, expected)
+			}
+		}
+		isBlocking.Store(true)
+		go updateAsOneGroup(t, s, []func(*Tx) error{increment, increment})
+		requireState(2, 0, 0, 1)
+		go func() { _ = s.UpdateUrgently(t.Context(), increment) }() // requireState shows the result.
+		requireState(3, 0, 0, 1)
+		resumeSync <- struct{}{}
+		requireState(3, 2, 2, 2)
+		close(resumeSync)
+		requireState(3, 3, 3, 3)
+	})
+}
+
 func TestBusyStoreSharesCommitsAndALoneCallerNeverWaits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := openTestStore(t, vfs.NewMem())

@@ -44,9 +44,9 @@ func (tx *Tx) Set(key, value []byte) {
 func (tx *Tx) Delete(key []byte) { tx.overlay.putRow(key, row{}) }
 
 // OnCommit registers callback to run once the transaction is durable, before
-// Update returns. Callbacks run in commit order on the store's goroutine, so
-// they must not block or call Update. Later transactions of the same group may
-// have already run by then: a transaction must read what it depends on from
+// Update returns. Callbacks run in commit order, and never at the same time as a
+// transaction, so they must not block or call Update. Later transactions may have
+// run by then, and need not be durable yet: a transaction must read what it depends on from
 // the store, not from memory that callbacks maintain.
 func (tx *Tx) OnCommit(callback func()) {
 	tx.callbacks = append(tx.callbacks, callback)
