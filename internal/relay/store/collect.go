@@ -24,7 +24,13 @@ const (
 	// leaves a large store some hours of a day for that.
 	purgeInterval = 20 * time.Hour
 	// defaultLivePercent is how full a file may be and be collected while there is room.
-	defaultLivePercent = 33
+	defaultLivePercent = 50
+	// While there is room, each count of the blobs that finds nothing to collect doubles the
+	// delay of the next, up to maxCountDelay.
+	maxCountDelay = 80 * time.Second
+	// A removal costs a flush. So while deletions go on, it waits until it frees one part in
+	// freedShareDivisor of all files.
+	freedShareDivisor = 4
 	// maxMovedBlobs bounds the memory of one collection.
 	maxMovedBlobs = 1 << 18
 	// smallFileDivisor defines the archives that a purge merges.
@@ -49,6 +55,11 @@ type collector struct {
 	purgeBefore uint64
 	// blobCount is that of the last collection.
 	blobCount int
+	// The blobs are counted again no sooner than countDelay after countedAt.
+	countedAt  time.Time
+	countDelay time.Duration
+	// postponedBytes is what the last round could have freed, and did not.
+	postponedBytes int64
 }
 
 // runCollector sleeps while nothing is written and no purge is due.
@@ -77,9 +88,38 @@ func (c *collector) runRound() (err error) {
 	if start, _ := c.GetLogStart(); c.purgeBefore != 0 && start.Segment >= c.purgeBefore {
 		return c.finishPurge()
 	}
-	maxLivePercent := c.chooseLivePercent()
-	c.blobCount, err = c.collectFiles(func(file fileUsage) bool { return file.liveBytes*100 <= file.size*maxLivePercent })
-	return err
+	return c.collectSparseFiles()
+}
+
+// collectSparseFiles removes the files whose copies are worth the space that they free.
+func (c *collector) collectSparseFiles() (err error) {
+	availableBytes := c.measureAvailableBytes()
+	if time.Since(c.countedAt) < c.countDelay && availableBytes >= 4*ReservedBytes {
+		c.written.notify()
+		return nil
+	}
+	storeBytes := int64(c.GetStats().DiskBytes)
+	c.countedAt = time.Now()
+	var files []fileUsage
+	if files, c.blobCount, err = c.measureFiles(); err != nil {
+		return err
+	}
+	maxLivePercent, freedBytes := chooseLivePercent(availableBytes, storeBytes), int64(0)
+	files = slices.DeleteFunc(files, func(file fileUsage) bool { return file.liveBytes*100 > file.size*maxLivePercent })
+	for _, file := range files {
+		freedBytes += file.size - file.liveBytes
+	}
+	if len(files) == 0 {
+		c.countDelay, c.postponedBytes = min(max(2*c.countDelay, collectInterval), maxCountDelay), 0
+		return nil
+	}
+	if c.countDelay = 0; maxLivePercent == defaultLivePercent && freedBytes > c.postponedBytes+c.postponedBytes/16 && freedBytes < storeBytes/freedShareDivisor {
+		c.postponedBytes = freedBytes
+		c.written.notify()
+		return nil
+	}
+	c.postponedBytes = 0
+	return c.replaceFiles(files)
 }
 
 // checkCurrentSegment stops the writes to a file that was removed or truncated, which
@@ -97,13 +137,11 @@ func (d *Disk) checkCurrentSegment() error {
 
 // chooseLivePercent returns how full a file may be and still be collected. Copying costs
 // time, so it must free more the more room there is.
-func (d *Disk) chooseLivePercent() int64 {
-	usage, err := d.fs.GetDiskUsage(d.directory)
+func chooseLivePercent(availableBytes, storeBytes int64) int64 {
 	switch {
-	case err != nil:
-	case usage.AvailBytes < 4*ReservedBytes:
+	case availableBytes < 4*ReservedBytes:
 		return 90
-	case usage.AvailBytes < d.GetStats().DiskBytes:
+	case availableBytes < storeBytes:
 		return 66
 	}
 	return defaultLivePercent
@@ -203,11 +241,17 @@ func (c *collector) recordPurge() error {
 	})
 }
 
-// collectFiles removes the files that isSelected accepts, after it has copied their
-// live blobs to archives. It returns the number of all blobs.
+// collectFiles is replaceFiles for the files that isSelected accepts. It returns the number of all blobs.
 func (d *Disk) collectFiles(isSelected func(fileUsage) bool) (blobCount int, err error) {
 	files, blobCount, err := d.measureFiles()
-	files = slices.DeleteFunc(files, func(file fileUsage) bool { return !isSelected(file) })
+	if err != nil {
+		return 0, err
+	}
+	return blobCount, d.replaceFiles(slices.DeleteFunc(files, func(file fileUsage) bool { return !isSelected(file) }))
+}
+
+// replaceFiles removes files, after it has copied their live blobs to archives.
+func (d *Disk) replaceFiles(files []fileUsage) (err error) {
 	// The emptiest come first, and make room for the copies of the others.
 	slices.SortStableFunc(files, func(a, b fileUsage) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
 	for len(files) > 0 && err == nil {
@@ -215,7 +259,7 @@ func (d *Disk) collectFiles(isSelected func(fileUsage) bool) (blobCount int, err
 		group, files = splitFiles(files, maxMovedBlobs, func(file fileUsage) int64 { return int64(file.blobCount) })
 		err = d.evacuateFiles(group)
 	}
-	return blobCount, err
+	return err
 }
 
 // splitFiles returns the first files, at least one, that measure up to limit.

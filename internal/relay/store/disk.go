@@ -81,6 +81,8 @@ type Disk struct {
 	// flush that Pebble did not start by itself.
 	flushedPosition segment.Position
 	flushedAt       time.Time
+	// unflushedBytes is the length of the records that have been applied since.
+	unflushedBytes int64
 	// lastFlush is closed when the latest flush has ended. It is nil if rows have
 	// been written since that began.
 	lastFlush <-chan struct{}

@@ -13,7 +13,7 @@ import (
 	"example.org/vostok/internal/relay/store/segment"
 )
 
-// maxUnflushedSegments bounds the log that a start replays.
+// maxUnflushedSegments of the greatest size bound the log that a start replays.
 const maxUnflushedSegments = 4
 
 // LogStart is where the part of the log begins that Raft still needs.
@@ -164,14 +164,14 @@ func (d *Disk) applyRecord(record segment.Record, position []byte) error {
 		return err
 	}
 	d.written.notify()
-	if record.Start.Segment < d.flushedPosition.Segment+maxUnflushedSegments {
+	if d.unflushedBytes += record.GetEnd().Offset - record.Start.Offset; d.unflushedBytes < maxUnflushedSegments*d.options.SegmentBytes {
 		return nil
 	}
 	return d.startFlush()
 }
 
 func (d *Disk) startFlush() (err error) {
-	d.flushedPosition, d.flushedAt = d.cursor.replayStart, time.Now()
+	d.flushedPosition, d.flushedAt, d.unflushedBytes = d.cursor.replayStart, time.Now(), 0
 	d.lastFlush, err = d.db.AsyncFlush()
 	return err
 }

@@ -39,7 +39,7 @@ type Options struct {
 	MemTableBytes uint64
 	// MaxOpenFiles bounds the descriptors that stay open. The least is 128.
 	MaxOpenFiles int
-	// SegmentBytes is the size at which a segment or an archive ends.
+	// SegmentBytes is the size at which an archive ends, and a segment at the latest.
 	SegmentBytes int64
 	// MustExist makes a missing or empty directory ErrCorrupt.
 	MustExist bool

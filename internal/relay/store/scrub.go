@@ -58,12 +58,9 @@ func (d *Disk) runScrubber() {
 
 // waitForNextScrub follows a pass of byteCount bytes. It returns false if the Disk is closed.
 func (d *Disk) waitForNextScrub(openedAt time.Time, byteCount int64) bool {
-	start, scrubbedEnd := time.Now(), d.log.GetEnd()
-	hasGrown := func(from, to segment.Position) bool {
-		return to.Segment != from.Segment || to.Offset-from.Offset >= quietBytes
-	}
+	start, scrubbedEnd := time.Now(), d.log.GetWrittenBytes()
 	for {
-		previousEnd := d.log.GetEnd()
+		previousEnd := d.log.GetWrittenBytes()
 		select {
 		case <-time.After(min(max(time.Since(openedAt)/10, minScrubInterval), steadyScrubInterval)):
 		case <-d.damage.rescan:
@@ -71,13 +68,12 @@ func (d *Disk) waitForNextScrub(openedAt time.Time, byteCount int64) bool {
 		case <-d.ctx.Done():
 			return false
 		}
-		end, bytesPerSecond := d.log.GetEnd(), int64(scrubBytesPerSecond)
-		if hasGrown(scrubbedEnd, end) && !hasGrown(previousEnd, end) {
+		end, bytesPerSecond := d.log.GetWrittenBytes(), int64(scrubBytesPerSecond)
+		if end-scrubbedEnd >= quietBytes && end-previousEnd < quietBytes {
 			bytesPerSecond = quietScrubBytesPerSecond
 		}
 		// The pass will also read what has been written since the last.
-		addedBytes := int64(end.Segment-scrubbedEnd.Segment)*d.options.SegmentBytes + end.Offset - scrubbedEnd.Offset
-		if time.Since(start) >= min(time.Duration((byteCount+addedBytes)/bytesPerSecond)*time.Second, maxScrubInterval) {
+		if time.Since(start) >= min(time.Duration((byteCount+end-scrubbedEnd)/bytesPerSecond)*time.Second, maxScrubInterval) {
 			return true
 		}
 	}

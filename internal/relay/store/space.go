@@ -88,10 +88,12 @@ func (tx *Tx) UseReserve(allowance Allowance) (restore func()) {
 func (d *Disk) SetPeersFull(areFull bool) { d.space.arePeersFull.Store(areFull) }
 
 // measureCopySpace returns how many bytes background work may add before it frees any.
-func (d *Disk) measureCopySpace() int64 {
+func (d *Disk) measureCopySpace() int64 { return max(d.measureAvailableBytes()-minFreeBytes, 0) }
+
+func (d *Disk) measureAvailableBytes() int64 {
 	usage, err := d.fs.GetDiskUsage(d.directory)
 	if err != nil {
 		return math.MaxInt64
 	}
-	return max(int64(usage.AvailBytes)-minFreeBytes, 0)
+	return int64(usage.AvailBytes)
 }

@@ -13,14 +13,20 @@ import (
 // maxRetainedBufferBytes bounds the write buffer that a Log keeps.
 const maxRetainedBufferBytes = 2 << 20
 
-// Log appends records to the newest segment. Only GetEnd is safe for concurrent
-// use. After an error, the Log must only be closed.
+// A segment ends at one part in segmentShareDivisor of what its Log has written, and not below
+// minSegmentBytes. Data of one age, which is often deleted together, then fills whole files on a
+// small relay too.
+const minSegmentBytes, segmentShareDivisor = 4 << 20, 8
+
+// Log appends records to the newest segment. Only GetEnd and GetWrittenBytes are safe
+// for concurrent use. After an error, the Log must only be closed.
 type Log struct {
 	files           *Files
 	maxSegmentBytes int64
 	segment, head   vfs.File
 	buffer          []byte
 	end             atomic.Pointer[Position]
+	writtenBytes    atomic.Int64
 }
 
 // StartLog continues the log at end, which Recover has returned, in a new segment.
@@ -50,9 +56,12 @@ func (f *Files) StartLog(end Position, maxSegmentBytes int64) (*Log, error) {
 // GetEnd returns the position after the last durable record.
 func (l *Log) GetEnd() Position { return *l.end.Load() }
 
+// GetWrittenBytes returns the length of all records that this Log has made durable.
+func (l *Log) GetWrittenBytes() int64 { return l.writtenBytes.Load() }
+
 // Append makes records durable with one write and one fsync, and sets their Start.
 func (l *Log) Append(records []Record) error {
-	if l.GetEnd().Offset >= l.maxSegmentBytes {
+	if l.GetEnd().Offset >= min(max(l.GetWrittenBytes()/segmentShareDivisor, minSegmentBytes), l.maxSegmentBytes) {
 		if err := l.Rotate(); err != nil {
 			return err
 		}
@@ -102,6 +111,7 @@ func (l *Log) writeRecords(end Position, records []Record) error {
 		return fmt.Errorf("sync segment: %w", err)
 	}
 	l.end.Store(&end)
+	l.writtenBytes.Add(int64(len(buffer)))
 	if l.head != nil {
 		// An older head would hide the truncation of later records.
 		if _, err := l.head.WriteAt(appendHead(buffer[:0], end), 0); err != nil {
