@@ -48,6 +48,19 @@ func BenchmarkLargeRelay(b *testing.B) {
 		}
 		relay.fetchAllMail(deliveryCount)
 	})
+	// In scenarios/vostok-surge all drains start before the first update, and updates come in batches.
+	runUnlessTrial(b, "surge", func(b *testing.B) {
+		const moversPerBatch, chunksPerMover = 8, 2
+		relay, batchCount := openLargeRelay(b), b.N/moversPerBatch
+		relay.runForEachMover(b.N, relay.startDrain)
+		relay.measurePhase("event", batchCount, batchCount*moversPerBatch*recipientsPerMover, func(batch int) error {
+			updates := make([]envelope.Envelope, moversPerBatch*chunksPerMover)
+			for index := range updates {
+				updates[index] = relay.buildUpdate(batch*len(updates)+index, recipientsPerMover/chunksPerMover)
+			}
+			return relay.deliverUpdates(updates...)
+		})
+	})
 	// The closing relay restarts when 70% have moved. The next 3% are measured,
 	// which is a minute of the event.
 	runUnlessTrial(b, "restart", func(b *testing.B) {
@@ -148,6 +161,10 @@ func (r *largeRelay) moveAway(mover int) error {
 	if err := r.deliverUpdates(r.buildUpdate(mover, recipientsPerMover)); err != nil {
 		return err
 	}
+	return r.startDrain(mover)
+}
+
+func (r *largeRelay) startDrain(mover int) error {
 	_, err := r.drains.Start(r.b.Context(), buildOwner(mover), api.DrainRequest{
 		Version: 1, ForwardTo: []address.Address{address.Address(fmt.Sprintf("%09x@new%d.test", mover, mover%4))},
 	})
@@ -184,12 +201,8 @@ func (r *largeRelay) buildUpdate(mover, recipientCount int) envelope.Envelope {
 
 func (r *largeRelay) deliverUpdates(updates ...envelope.Envelope) error {
 	return r.store.Update(r.b.Context(), func(tx *store.Tx) error {
-		for _, update := range updates {
-			if _, err := r.mailboxes.Deliver(tx, update); err != nil {
-				return err
-			}
-		}
-		return nil
+		_, err := r.mailboxes.DeliverBatch(tx, updates)
+		return err
 	})
 }
 
