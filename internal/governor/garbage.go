@@ -17,9 +17,11 @@ const (
 	// headroomSeconds is the factor under the root.
 	headroomSeconds  = 100
 	minHeadroomBytes = 12 << 20
-	// The heap and the stacks exceed preferredHeapBytes only to keep a headroom of half
+	// All memory of the runtime exceeds preferredMemoryBytes only to keep a headroom of half
 	// the memory that has pointers, or of largeHeadroomBytes.
-	preferredHeapBytes, largeHeadroomBytes = 1150 << 20, 256 << 20
+	preferredMemoryBytes, largeHeadroomBytes = 1400 << 20, 96 << 20
+	// marginFactor covers the margin that the runtime keeps below a limit.
+	marginFactor = 1.03
 	// Past smallHeadroomBytes, the headroom is at most maxScanRatio times the memory that
 	// has pointers. Collecting then costs little beside allocating.
 	smallHeadroomBytes, maxScanRatio = 128 << 20, 8
@@ -29,23 +31,42 @@ const (
 	minRuntimeHeapBytes = 4 << 20
 )
 
-// limitGarbage sets the collector's target after each collection.
+// limitGarbage sets the collector's target and the memory limit after each collection.
 func limitGarbage(ctx context.Context) {
 	defer debug.SetGCPercent(defaultGCPercent)
-	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/allocs:bytes"},
-	}
+	defer updateMemoryLimit(func() { memoryLimits.preferred = math.MaxInt64 })
 	state := garbagePolicy{sampledAt: time.Now()}
 	for current, isRunning := defaultGCPercent, true; isRunning; isRunning = waitForSignal(ctx, notifyAfterCollection()) {
-		metrics.Read(samples)
-		liveBytes := float64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-		headroomBytes := state.chooseHeadroom(time.Now(), liveBytes, float64(samples[2].Value.Uint64()), float64(samples[3].Value.Uint64()))
+		liveBytes, scannedBytes := sumMetrics("/gc/heap/live:bytes", "/gc/scan/stack:bytes"), sumMetrics("/gc/scan/total:bytes")
+		// The runtime counts whole stacks, its tables and fragmentation against the limit.
+		retainedBytes := sumMetrics("/gc/heap/live:bytes", "/memory/classes/total:bytes") -
+			sumMetrics("/memory/classes/heap/objects:bytes", "/memory/classes/heap/free:bytes", "/memory/classes/heap/released:bytes")
+		updateMemoryLimit(func() { memoryLimits.preferred = chooseMemoryLimit(retainedBytes, scannedBytes) })
+		headroomBytes := state.chooseHeadroom(time.Now(), scannedBytes, sumMetrics("/gc/heap/allocs:bytes"))
 		// A change stops the world, so a small one is not made.
 		if next := int(math.Ceil(100 * headroomBytes / max(liveBytes, minRuntimeHeapBytes))); next*10 < current*9 || next*10 > current*11 {
 			debug.SetGCPercent(next)
 			current = next
 		}
 	}
+}
+
+func sumMetrics(names ...string) (sum float64) {
+	samples := make([]metrics.Sample, len(names))
+	for index, name := range names {
+		samples[index].Name = name
+	}
+	metrics.Read(samples)
+	for _, sample := range samples {
+		sum += float64(sample.Value.Uint64())
+	}
+	return sum
+}
+
+// chooseMemoryLimit returns a soft limit. Unlike a percentage, that also makes the runtime return
+// free pages before it takes new ones.
+func chooseMemoryLimit(retainedBytes, scannedBytes float64) int64 {
+	return max(preferredMemoryBytes, int64(marginFactor*(retainedBytes+max(scannedBytes/2, largeHeadroomBytes))))
 }
 
 // garbagePolicy measures the allocation rate.
@@ -55,12 +76,11 @@ type garbagePolicy struct {
 	allocatedBytes, bytesPerSecond float64
 }
 
-func (p *garbagePolicy) chooseHeadroom(now time.Time, liveBytes, scannedBytes, allocatedBytes float64) float64 {
+func (p *garbagePolicy) chooseHeadroom(now time.Time, scannedBytes, allocatedBytes float64) float64 {
 	if elapsed := now.Sub(p.sampledAt).Seconds(); elapsed > 0 {
 		p.bytesPerSecond += ((allocatedBytes-p.allocatedBytes)/elapsed - p.bytesPerSecond) * (1 - math.Exp(-elapsed/rateWindow.Seconds()))
 		p.sampledAt, p.allocatedBytes = now, allocatedBytes
 	}
-	limit := max(preferredHeapBytes-liveBytes, scannedBytes/2, largeHeadroomBytes)
-	limit = min(limit, max(maxScanRatio*scannedBytes, smallHeadroomBytes))
+	limit := max(maxScanRatio*scannedBytes, smallHeadroomBytes)
 	return min(max(math.Sqrt(scannedBytes*p.bytesPerSecond*headroomSeconds), minHeadroomBytes), limit)
 }

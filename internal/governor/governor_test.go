@@ -35,22 +35,32 @@ func TestSteadyLoadKeepsOneProcessorCount(t *testing.T) {
 }
 
 func TestHeadroomFollowsPointersAndAllocationRate(t *testing.T) {
-	for name, heap := range map[string]struct{ live, scanned, perSecond, expected float64 }{ // in MiB
-		"idle relay":           {10, 5, 0.01, 12},
-		"busy small relay":     {60, 16, 4, 80},
-		"the same with caches": {600, 16, 4, 80},
-		"idle connections":     {900, 400, 0.25, 100},
-		"busy large relay":     {700, 200, 200, 450},
-		"larger caches":        {1100, 200, 200, 256},
-		"mostly pointers":      {2000, 1500, 200, 750},
+	for name, heap := range map[string]struct{ scanned, perSecond, expected float64 }{ // in MiB
+		"idle relay":       {5, 0.01, 12},
+		"busy small relay": {16, 4, 80},
+		"idle connections": {400, 0.25, 100},
+		"busy large relay": {200, 200, 1600},
 	} {
 		var state garbagePolicy
 		var headroomBytes float64
 		for second := range 300 {
-			headroomBytes = state.chooseHeadroom(time.Time{}.Add(time.Duration(second)*time.Second), heap.live*(1<<20), heap.scanned*(1<<20), heap.perSecond*float64(second<<20))
+			headroomBytes = state.chooseHeadroom(time.Time{}.Add(time.Duration(second)*time.Second), heap.scanned*(1<<20), heap.perSecond*float64(second<<20))
 		}
 		if actual := math.Round(headroomBytes / (1 << 20)); actual != heap.expected {
 			t.Errorf("%s: the headroom is %v MiB, expected %v", name, actual, heap.expected)
+		}
+	}
+}
+
+func TestMemoryLimitRisesOnlyToKeepAHeadroom(t *testing.T) {
+	for name, heap := range map[string]struct{ retained, scanned, expected float64 }{ // in MiB
+		"small relay":      {60, 16, 1400},
+		"busy large relay": {1100, 200, 1400},
+		"larger caches":    {1504, 100, 1648},
+		"mostly pointers":  {2050, 1500, 2884},
+	} {
+		if actual := math.Round(float64(chooseMemoryLimit(heap.retained*(1<<20), heap.scanned*(1<<20))) / (1 << 20)); actual != heap.expected {
+			t.Errorf("%s: the limit is %v MiB, expected %v", name, actual, heap.expected)
 		}
 	}
 }

@@ -2,11 +2,13 @@ package governor
 
 import (
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"sync"
 )
 
 // assumedMemoryBytes stands for a machine that does not report its memory.
@@ -16,8 +18,23 @@ const assumedMemoryBytes = 4 << 30
 // The rest is left to the program's code and the kernel's socket buffers. Only a main
 // package may call it. The environment variable GOMEMLIMIT takes precedence.
 func LimitHeap(memoryBytes int64) {
-	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryBytes / 4 * 3)
+	updateMemoryLimit(func() { memoryLimits.configured = memoryBytes / 4 * 3 })
+}
+
+// memoryLimits has the limits of LimitHeap and of limitGarbage. The lower one applies.
+var memoryLimits = struct {
+	sync.Mutex
+	configured, preferred int64
+}{configured: math.MaxInt64, preferred: math.MaxInt64}
+
+// updateMemoryLimit calls change, which may set the fields of memoryLimits.
+func updateMemoryLimit(change func()) {
+	memoryLimits.Lock()
+	defer memoryLimits.Unlock()
+	previous := min(memoryLimits.configured, memoryLimits.preferred)
+	change()
+	if next := min(memoryLimits.configured, memoryLimits.preferred); next != previous && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(next)
 	}
 }
 
