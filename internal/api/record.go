@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,9 @@ type RecordOperation struct {
 	// IfSequence makes Write a compare-and-swap: it must be the stored sequence
 	// number, or 0 if the relay has no record.
 	IfSequence *uint64 `json:"if_sequence,omitempty"`
+	// IfPreviousWritten makes Write depend on the exchange's previous operation for the same relay, which must
+	// be a write. Unless that succeeds, the result is CodeConflict without a record. Both share one transaction.
+	IfPreviousWritten bool `json:"if_previous_written,omitempty"`
 	// KnownSequence lets a read omit a record whose sequence number is not greater.
 	KnownSequence uint64 `json:"known_sequence,omitempty"`
 	// MustNotGrow and IsFromNewAccount are set by the relay that vouches for a write.
@@ -60,7 +64,7 @@ type RecordOperation struct {
 	Watch bool `json:"watch,omitempty"`
 }
 
-// RecordExchange is a list of independent operations. Those for one relay run
+// RecordExchange is a list of operations. Those for one relay run
 // in order, and different relays are asked in parallel.
 type RecordExchange struct {
 	Operations []RecordOperation `json:"operations"`
@@ -100,8 +104,20 @@ func (e RecordExchange) Validate() error {
 		if err := operation.validate(); err != nil {
 			return fmt.Errorf("operations[%d]: %w", index, err)
 		}
+		if operation.IfPreviousWritten && !endsWithWrite(e.Operations[:index], operation.Relay) {
+			return fmt.Errorf("operations[%d]: if_previous_written needs a write as the previous operation for %s", index, operation.Relay)
+		}
 	}
 	return nil
+}
+
+func endsWithWrite(operations []RecordOperation, relay string) bool {
+	for _, operation := range slices.Backward(operations) {
+		if operation.Relay == relay {
+			return operation.Write != nil
+		}
+	}
+	return false
 }
 
 func (o RecordOperation) validate() error {
@@ -111,8 +127,8 @@ func (o RecordOperation) validate() error {
 	if o.Write != nil {
 		return o.Write.Validate()
 	}
-	if o.IfSequence != nil {
-		return errors.New("if_sequence needs write")
+	if o.IfSequence != nil || o.IfPreviousWritten {
+		return errors.New("if_sequence and if_previous_written need write")
 	}
 	return nil
 }

@@ -71,6 +71,9 @@ type Upload struct {
 	IfStored *UploadCounts `json:"if_stored,omitempty"`
 	// Redirects name the recipients that replace an address which another holder may still deliver.
 	Redirects []Redirect `json:"redirects,omitempty"`
+	// RecordWrite, unless nil, is a write to this relay's own record store. It shares the commit of
+	// the upload, which does not depend on its result.
+	RecordWrite *RecordOperation `json:"record_write,omitempty"`
 	// GroupIDs has the ID of each recipient of Groups, in their order. [Client.PutUpload] sets it.
 	GroupIDs []byte `json:"group_ids,omitempty"`
 	// Groups follow the JSON document in binary form.
@@ -125,6 +128,8 @@ func (r TaggedRecipient) GetDeliveryTag() release.Tag { return r.Tag.WithCounter
 // one, in ascending order of their versions.
 type UploadList struct {
 	Uploads []UploadStatus `json:"uploads"`
+	// RecordResult answers Upload.RecordWrite.
+	RecordResult *RecordResult `json:"record_result,omitempty"`
 }
 
 // UploadStatus is what a holder knows about one version.

@@ -1,6 +1,7 @@
 package simtest
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -54,5 +55,32 @@ contacts alice bob
 	}})
 	if !slices.Equal(proposedDomains, []string{"new.test"}) || saveCount != 0 {
 		t.Errorf("the proposals are %q, and %d changes were saved, expected one proposal of new.test and no save", proposedDomains, saveCount)
+	}
+}
+
+// A locator can name the address from the first request on, and its record relay may be the only one with the account record.
+func TestDeviceCompletesAChangeThatNoReachableRelayHas(t *testing.T) {
+	const text = `
+relay old
+relay new
+relay other
+relay spare
+user alice old
+user bob other
+contacts alice bob
+0s crash alice client.locator.before-write count=1 for=1m
+1s move alice new
+`
+	summary := RunText(t, text, Options{Inspect: func(w *World) {
+		requireNoError(w.UseClient("bob", func(_ context.Context, bob *client.Client) error {
+			alice, err := bob.GetContact(w.GetFingerprint("alice"))
+			if err == nil && (len(alice.Addresses) != 1 || alice.Addresses[0].Domain() != "new.test") {
+				t.Errorf("the contact has the addresses %v, expected one on new.test", alice.Addresses)
+			}
+			return err
+		}))
+	}}).Summary
+	if summary.FaultsFired["crash"] != 1 {
+		t.Errorf("the faults are %v, expected one crash", summary.FaultsFired)
 	}
 }

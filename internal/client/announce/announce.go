@@ -109,6 +109,8 @@ type Progress struct {
 	StageVersion uint32 `json:"stage_version,omitempty"`
 	// OwnChange is the last change of the list that this device has begun to save.
 	OwnChange api.ID `json:"own_change,omitempty"`
+	// Proposal is that change from before its first request until the state has it. A locator may name its address.
+	Proposal *account.Change `json:"proposal,omitempty"`
 	// UnverifiedChange is a removal that this device saved while none of its relays answered.
 	UnverifiedChange api.ID `json:"unverified_change,omitempty"`
 	// AdoptionContactCount is the size of the address book when the device last adopted a sibling's

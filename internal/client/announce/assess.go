@@ -453,7 +453,7 @@ func (e *Evidence) Record(a *Account, assessment *Assessment, now time.Time) {
 			e.Unreached[contact.Fingerprint] = contact.FailingSince
 		}
 	}
-	if a.State.HasSiblings() && !e.LacksIDs {
+	if a.State.HasSiblings() && !e.LacksIDs && len(e.Closed) > 0 {
 		a.State.PutRelease(account.Release{Version: e.Version, Closed: e.Closed})
 	}
 	// Progress records serve as well, so a leased account saves the writes during a surge.

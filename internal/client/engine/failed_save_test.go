@@ -18,7 +18,7 @@ func TestMoveThatOnlyTheRelaysHaveSavedSucceeds(t *testing.T) {
 	requireNoError(t, err)
 	defer func() { requireNoError(t, database.Close()) }()
 	_, err = database.ExecContext(t.Context(),
-		"CREATE TRIGGER refuse_change BEFORE INSERT ON state WHEN instr(CAST(NEW.value AS TEXT), '@relay2.test') BEGIN SELECT RAISE(ABORT, 'refused'); END")
+		"CREATE TRIGGER refuse_change BEFORE INSERT ON state WHEN NEW.name = 'account' AND instr(CAST(NEW.value AS TEXT), '@relay2.test') BEGIN SELECT RAISE(ABORT, 'refused'); END")
 	requireNoError(t, err)
 	result, err := alice.Move(t.Context(), relays.Domain(1), types.MoveOptions{})
 	if err != nil || result.State != types.ChangeStateSaved || !strings.Contains(result.Problem, "could not store it") {

@@ -80,6 +80,8 @@ type pass struct {
 	// attachedSequence is that of the release record that went with the change, and attachedSkip its content.
 	attachedSequence uint64
 	attachedSkip     release.TagSet
+	// writtenCopies has the copies of the account record that uploads have written since the last save.
+	writtenCopies []announce.CopyResult
 
 	account  *announce.Account
 	keys     releaseKeys
@@ -99,7 +101,7 @@ type pass struct {
 func (p *pass) getTime() time.Time { return p.Records.GetCorrectedTime(p.account) }
 
 func (p *pass) run(ctx context.Context) (next time.Time, err error) {
-	if err := p.shareBlocks(ctx); err != nil {
+	if err := p.completeAccount(ctx); err != nil {
 		return time.Time{}, err
 	}
 	force := p.IsForced && !p.hasSaved
@@ -134,9 +136,9 @@ func (p *pass) run(ctx context.Context) (next time.Time, err error) {
 	return p.Clock.Now(), nil
 }
 
-// shareBlocks adds the new blocks and deletions to the account state, if that has a record.
-func (p *pass) shareBlocks(ctx context.Context) error {
-	a, err := p.Records.ReadAccount()
+// completeAccount adds an interrupted change to the account state and, if that has a record, the new blocks and deletions.
+func (p *pass) completeAccount(ctx context.Context) error {
+	a, err := p.adoptProposal(ctx)
 	if err != nil || !a.NeedsAccountRecord() {
 		return err
 	}
@@ -290,7 +292,10 @@ func (p *pass) saveIfChanged(ctx context.Context) error {
 
 func (p *pass) save(ctx context.Context) error {
 	return p.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
-		a.State.Merge(p.account.State)
+		if a.State.Merge(p.account.State); len(p.writtenCopies) > 0 {
+			announce.ApplyCopies(a, p.writtenCopies, now)
+			p.writtenCopies = nil
+		}
 		if p.evidence.Record(a, p.assessment, now); len(p.evidence.Unreached) > 0 {
 			tx.Notify(store.TopicLookup) // One of them may be new, or have a new certificate.
 		}
@@ -341,7 +346,10 @@ func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
 				return nil, err
 			}
 			upload.Hold = api.Duration(p.evidence.ComputeHold(p.isImmediate(), p.GetTimers(), p.getTime()))
-			answer := p.sendUpload(ctx, step.Mailbox, upload)
+			answer, err := p.sendUpload(ctx, step.Mailbox, upload)
+			if err != nil {
+				return nil, err
+			}
 			if step.IfStored != nil && api.HasCode(answer.Err, api.CodeConflict) {
 				// The plan rests on outdated answers.
 				p.created, p.answers = "", slices.DeleteFunc(p.answers, func(earlier announce.Answer) bool { return earlier.Mailbox == step.Mailbox })
@@ -372,8 +380,12 @@ func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
 
 // sendUpload repeats a request that fails without a reply once, so that one lost packet
 // causes no failover.
-func (p *pass) sendUpload(ctx context.Context, mailbox announce.Mailbox, upload api.Upload) announce.Answer {
+func (p *pass) sendUpload(ctx context.Context, mailbox announce.Mailbox, upload api.Upload) (announce.Answer, error) {
 	answer := announce.Answer{Mailbox: mailbox}
+	write, written, err := p.proxy.BuildPostponedWrite(p.account, mailbox.Address.Domain())
+	if upload.RecordWrite = write; err != nil {
+		return answer, err
+	}
 	if index := p.findAnswer(mailbox); index >= 0 {
 		answer.IsCutOff = p.answers[index].IsCutOff
 	}
@@ -393,13 +405,17 @@ func (p *pass) sendUpload(ctx context.Context, mailbox announce.Mailbox, upload 
 		if p.firstVersion == 0 {
 			crashpoint.Reach("client.announce.after-amend")
 		}
+		if write != nil && list.RecordResult != nil && list.RecordResult.Error == nil {
+			p.writtenCopies = append(p.writtenCopies, written)
+			announce.ApplyCopies(p.account, p.writtenCopies, p.getTime())
+		}
 		refusal, isRefusal := errors.AsType[*api.Error](err)
 		answer.Uploads, answer.Err = list.Uploads, err
 		if answer.IsUploadLost = err != nil && !answer.IsUnsupported() && (!isRefusal || refusal.Code == api.CodeUnavailable); !answer.IsUploadLost {
 			break
 		}
 	}
-	return answer
+	return answer, nil
 }
 
 // computeUploadTimeout grows with the upload, so that a relay that hangs delays a small

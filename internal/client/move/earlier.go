@@ -61,7 +61,10 @@ func (p *pass) uploadEarlierRedirects(ctx context.Context) (needsCheck bool, err
 		if err != nil {
 			return false, err
 		}
-		answer := earlier.sendUpload(ctx, step.Mailbox, upload)
+		answer, err := earlier.sendUpload(ctx, step.Mailbox, upload)
+		if err != nil {
+			return false, err
+		}
 		p.LogFailure(ctx, "upload new addresses for an earlier change", answer.Err)
 		needsCheck = needsCheck || answer.Err != nil
 	}

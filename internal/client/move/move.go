@@ -65,8 +65,8 @@ func (c *Service) SaveRemoval(ctx context.Context, text string) (*SavedChange, e
 	})
 }
 
-// errOnlyPublished means that a change takes effect although its commit has failed.
-var errOnlyPublished = errors.New("your relays have the change, but this device could not store it")
+// errOnlyProposed means that a change takes effect although its commit has failed.
+var errOnlyProposed = errors.New("the change takes effect with the next sync, but this device could not store it now")
 
 // listEdit is a change before its address exists.
 type listEdit struct {
@@ -86,7 +86,7 @@ type SavedChange struct {
 	pass   *pass
 	result types.ChangeResult
 	unlock func()
-	// saveErr is set if only the account record has the change.
+	// saveErr is set if the change is only proposed.
 	saveErr error
 	// isUnchanged means that there was nothing to save, and that the result says so.
 	isUnchanged bool
@@ -103,7 +103,7 @@ func (c *Service) changeList(ctx context.Context, options types.MoveOptions, pla
 	}
 	request := Request{IsForced: true, HasFetched: true}
 	saved := &SavedChange{pass: &pass{Service: c, Request: request, proxy: c.Records.NewRecordProxy(), releasesNow: options.Now}, unlock: unlock}
-	if saved.result, err = saved.pass.saveChange(ctx, options, plan); errors.Is(err, errOnlyPublished) {
+	if saved.result, err = saved.pass.saveChange(ctx, options, plan); errors.Is(err, errOnlyProposed) {
 		saved.saveErr = err
 	} else if err != nil {
 		unlock()
@@ -166,7 +166,7 @@ func (c *Service) MergeAccountRecord(ctx context.Context) error {
 // saveChange creates the new address, if any, and commits the change.
 func (p *pass) saveChange(ctx context.Context, options types.MoveOptions, plan func([]address.Address) listEdit) (types.ChangeResult, error) {
 	c := p.Service
-	a, err := c.Records.ReadAccount()
+	a, err := c.adoptProposal(ctx)
 	if err != nil {
 		return types.ChangeResult{}, err
 	}
@@ -278,7 +278,7 @@ func (p *pass) saveChange(ctx context.Context, options types.MoveOptions, plan f
 	}
 	saved, err := p.commitChange(ctx, change, offset, measured)
 	result.Addresses, result.Version = saved.Addresses, saved.Version
-	if errors.Is(err, errOnlyPublished) {
+	if errors.Is(err, errOnlyProposed) {
 		return result, err
 	} else if err != nil {
 		return types.ChangeResult{}, fmt.Errorf("save change: %w", err)
@@ -326,11 +326,17 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 	if err := p.attachRecords(ctx, changed); err != nil {
 		return saved, err
 	}
-	publishCtx, cancel := context.WithTimeout(ctx, p.proxy.GetMergeTimeout())
-	defer cancel()
-	copies, err := p.proxy.MergeCopies(publishCtx, changed, changed.ListRecordHosts())
+	locatorKey, err := p.proxy.AttachLocator(previous, changed)
+	if err == nil {
+		err = c.storeProposal(ctx, changed.State, change.ID)
+	}
 	if err != nil {
 		return saved, err
+	}
+	crashpoint.Reach("client.locator.before-write")
+	copies, err := p.publishChange(ctx, previous, changed)
+	if err != nil {
+		return saved, fmt.Errorf("%w: %w", errOnlyProposed, err)
 	}
 	crashpoint.Reach("client.move.after-publish")
 	// A sibling may have the change now, so the end of ctx must not report it as not made.
@@ -338,22 +344,21 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 		// The clock can also be set while the transaction waits for its lock.
 		a.Progress.SetClockOffset(c.Records.AdjustOffsetForStep(offset, measured))
 		a.State.Merge(changed.State)
+		a.Progress.Proposal = nil
 		announce.ApplyCopies(a, copies, c.Records.GetCorrectedTime(a))
+		for _, host := range p.proxy.ListConfirmed(locatorKey) {
+			announce.ApplyLocatorWrite(a, host, saved.Version, nil, c.Records.GetCorrectedTime(a))
+		}
 		c.EmitOnCommit(tx, types.ChangeSaved{Addresses: slices.Clone(saved.Addresses), Version: saved.Version, Replaced: proposal.Replaced})
 		return nil
 	})
-	switch {
-	case err == nil:
-	case slices.ContainsFunc(copies, func(result announce.CopyResult) bool { return result.Err == nil }):
-		err = fmt.Errorf("%w: %w", errOnlyPublished, err)
-	default:
-		err = fmt.Errorf("%w; no relay has confirmed the change either, but it takes effect if one has received it", err)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", errOnlyProposed, err)
 	}
 	return saved, err
 }
 
-// attachRecords makes the release record of changed travel with its account record. The locator
-// must not: it would name an address that no device knows if that write lost to a sibling's.
+// attachRecords makes the release record of changed travel with its account record.
 func (p *pass) attachRecords(ctx context.Context, changed *announce.Account) error {
 	if !changed.State.HasLease() {
 		return nil

@@ -5,10 +5,12 @@ import (
 	"sync"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/format/record"
 )
 
-// attachedWrites are unconditional writes that share the requests, and with them the
+// attachedWrites are writes that share the requests, and with them the
 // commits, of the account record. It is safe for concurrent use.
 type attachedWrites struct {
 	mutex              sync.Mutex
@@ -29,6 +31,29 @@ func (p *RecordProxy) AttachWrite(hosts []string, key record.Key, sealed record.
 	p.attached.pending = append(p.attached.pending, listWrites(hosts, key, sealed)...)
 }
 
+// AttachLocator is AttachWrite for the locator of changed. Each host takes it only together with the account
+// record of changed, so that no contact learns an address that the devices cannot. Its hosts are therefore
+// those that are record relays of previous too. It returns the key for ListConfirmed.
+func (p *RecordProxy) AttachLocator(previous *account.State, changed *announce.Account) (record.Key, error) {
+	hosts := slices.DeleteFunc(slices.Clone(changed.State.ListRecordRelays()), func(host string) bool { return !slices.Contains(previous.ListRecordRelays(), host) })
+	// A confirmed locator stands for the invite records too, which ReconcileLocator writes with it.
+	if invitationWrites, err := p.client.listInvitationWrites(changed, hosts); err != nil || len(invitationWrites) > 0 {
+		return record.Key{}, err
+	}
+	key, sealed, err := p.client.SealLocator(changed)
+	if err != nil {
+		return key, err
+	}
+	writes := listWrites(hosts, key, sealed)
+	for index := range writes {
+		writes[index].IfPreviousWritten = true
+	}
+	p.attached.mutex.Lock()
+	defer p.attached.mutex.Unlock()
+	p.attached.pending = append(writes, p.attached.pending...)
+	return key, nil
+}
+
 // ListConfirmed returns the hosts that have the attached write of key, or a greater record.
 func (p *RecordProxy) ListConfirmed(key record.Key) (hosts []string) {
 	p.attached.mutex.Lock()
@@ -41,10 +66,14 @@ func (p *RecordProxy) ListConfirmed(key record.Key) (hosts []string) {
 	return hosts
 }
 
-func (w *attachedWrites) listPending(hosts []string) []api.RecordOperation {
+// listPending returns the writes for hosts. Those with IfPreviousWritten come first, and only if isFirstWrite: a later
+// write has a sibling's changes too, which may have retired that locator.
+func (w *attachedWrites) listPending(hosts []string, isFirstWrite func(host string) bool) []api.RecordOperation {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(w.pending), func(operation api.RecordOperation) bool { return !slices.Contains(hosts, operation.Relay) })
+	return slices.DeleteFunc(slices.Clone(w.pending), func(operation api.RecordOperation) bool {
+		return !slices.Contains(hosts, operation.Relay) || operation.IfPreviousWritten && !isFirstWrite(operation.Relay)
+	})
 }
 
 func (w *attachedWrites) confirm(operations []api.RecordOperation, results []api.RecordResult) {
@@ -52,7 +81,7 @@ func (w *attachedWrites) confirm(operations []api.RecordOperation, results []api
 	defer w.mutex.Unlock()
 	for index, result := range results {
 		position := slices.Index(w.pending, operations[index])
-		if position >= 0 && (result.Error == nil || result.Error.Code == api.CodeConflict) {
+		if position >= 0 && (result.Error == nil || result.Error.Code == api.CodeConflict && !operations[index].IfPreviousWritten) {
 			w.pending, w.confirmed = slices.Delete(w.pending, position, position+1), append(w.confirmed, operations[index])
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -33,6 +34,7 @@ func (p *RecordProxy) MergeAccountRecord(ctx context.Context, force bool) (next 
 			forced, _ := a.PlanAccountMerge(c.GetTimers(), true, now)
 			hosts = slices.DeleteFunc(forced, func(host string) bool { return slices.Contains(asked, host) && !slices.Contains(hosts, host) })
 		}
+		hosts = slices.DeleteFunc(hosts, func(host string) bool { return host == p.postponedHost })
 		if asked = append(asked, hosts...); len(hosts) == 0 || ctx.Err() != nil {
 			return ConvertToDeviceTime(a, next), nil
 		}
@@ -90,6 +92,23 @@ func (p *RecordProxy) MergeCopies(ctx context.Context, a *announce.Account, host
 	}
 	requests.Wait()
 	return results, err
+}
+
+// PostponeCopy makes MergeAccountRecord leave out host, whose copy travels with an upload. Another
+// proxy must follow, in case that fails.
+func (p *RecordProxy) PostponeCopy(host string) { p.postponedHost = host }
+
+// BuildPostponedWrite returns the compare-and-swap of the state of a for host, and its result after a success. The
+// operation is nil unless host is that of PostponeCopy and lacks the state.
+func (p *RecordProxy) BuildPostponedWrite(a *announce.Account, host string) (*api.RecordOperation, announce.CopyResult, error) {
+	known := a.Progress.Copies[host]
+	if host != p.postponedHost || known.Digest == a.State.Digest() {
+		return nil, announce.CopyResult{}, nil
+	}
+	keys := p.client.deriveAccountRecord()
+	sealed, err := keys.seal(a.State, p.client.selectSequence(known.Sequence))
+	return &api.RecordOperation{Relay: host, Key: keys.signer.Key(), Write: &sealed, IfSequence: &known.Sequence},
+		announce.CopyResult{Host: host, State: a.State.Clone(), Sequence: sealed.Sequence}, err
 }
 
 // CountReached returns how many of hosts have answered the relay of mailbox about the

@@ -49,6 +49,8 @@ type RecordProxy struct {
 	reached map[profile.Address][]string
 	// attached travel with the next requests about the account record.
 	attached attachedWrites
+	// postponedHost is set by PostponeCopy.
+	postponedHost string
 	// hasSignedUp and signUpLatency are set by NoteSignUp.
 	hasSignedUp   bool
 	signUpLatency time.Duration

@@ -89,7 +89,7 @@ func (c *Service) claimCopy(ctx context.Context, host string, changed *announce.
 			return stored, true
 		}
 		written.Merge(stored.State)
-		sealed, err := keys.seal(written, max(uint64(max(c.Clock.Now().UnixMilli(), 1)), stored.Sequence+1))
+		sealed, err := keys.seal(written, c.selectSequence(stored.Sequence))
 		if err != nil {
 			return announce.CopyResult{Err: err}, false
 		}

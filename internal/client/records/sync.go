@@ -226,7 +226,7 @@ func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, host
 		if err := s.attachWrites(operations, written); err != nil {
 			return nil, err
 		}
-		attached := s.proxy.attached.listPending(hosts)
+		attached := s.proxy.attached.listPending(hosts, func(host string) bool { return attempt == 0 && operations[slices.Index(hosts, host)].Write != nil })
 		response := s.proxy.sendOperations(ctx, login, slices.Concat(operations, attached))
 		crashpoint.Reach("client.record.after-exchange")
 		if response.err != nil {
@@ -270,9 +270,7 @@ func (s *recordSync) lacksState(stored, state *account.State) bool {
 
 // attachWrites seals state, once per key, for all operations that have a condition.
 func (s *recordSync) attachWrites(operations []api.RecordOperation, state *account.State) error {
-	// Starting from the time keeps a relay that was restored from a backup from
-	// reusing a sequence number for other content.
-	sequence := uint64(max(s.proxy.client.Clock.Now().UnixMilli(), 1))
+	sequence := s.proxy.client.selectSequence(0)
 	var writes []*api.RecordOperation
 	for index := range operations {
 		if operation := &operations[index]; operation.IfSequence != nil {
@@ -292,6 +290,12 @@ func (s *recordSync) attachWrites(operations []api.RecordOperation, state *accou
 		operation.Write = sealed
 	}
 	return nil
+}
+
+// selectSequence returns a sequence number above stored. Starting from the time keeps a relay that was
+// restored from a backup from reusing a number for other content.
+func (c *Service) selectSequence(stored uint64) uint64 {
+	return max(uint64(max(c.Clock.Now().UnixMilli(), 1)), stored+1)
 }
 
 func (s *recordSync) getKeys(host string) accountRecord {

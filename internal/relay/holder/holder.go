@@ -149,7 +149,12 @@ func CountActive(reader store.Reader) (count uint64, err error) {
 }
 
 // Put stores request durably, and returns the uploads of owner afterwards.
-func (s *Service) Put(ctx context.Context, owner address.Address, request api.Upload) (list api.UploadList, err error) {
+func (s *Service) Put(ctx context.Context, owner address.Address, request api.Upload) (api.UploadList, error) {
+	return s.PutWith(ctx, owner, request, func(*store.Tx) error { return nil })
+}
+
+// PutWith is Put, and also runs function in its transaction.
+func (s *Service) PutWith(ctx context.Context, owner address.Address, request api.Upload, function func(*store.Tx) error) (list api.UploadList, err error) {
 	content, err := checkUpload(request)
 	if err != nil {
 		return list, api.Errorf(api.CodeInvalidRequest, "%v", err)
@@ -183,8 +188,10 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 				}
 			}
 		}
-		uploads, err = evictUpload(tx, uploads, stored)
-		return err
+		if uploads, err = evictUpload(tx, uploads, stored); err != nil {
+			return err
+		}
+		return function(tx)
 	})
 	if err != nil {
 		return list, err

@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"context"
 	"net/http"
 
 	"example.org/vostok/internal/address"
@@ -8,6 +9,7 @@ import (
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/records"
+	"example.org/vostok/internal/relay/store"
 )
 
 // UploadAPI serves api.PathUploads.
@@ -36,12 +38,24 @@ func (h UploadAPI) putUpload(request *http.Request, owner address.Address) (any,
 		}
 		stored = upload
 		stored.Groups = nil
-		return h.Holder.Put(request.Context(), owner, upload)
+		return h.storeUpload(request.Context(), owner, upload)
 	})
 	if err == nil {
 		// A slow record relay must not keep other uploads waiting for the gate.
 		h.Holder.Publish(request.Context(), stored)
 	}
+	return list, err
+}
+
+func (h UploadAPI) storeUpload(ctx context.Context, owner address.Address, upload api.Upload) (list api.UploadList, _ error) {
+	if upload.RecordWrite == nil {
+		return h.Holder.Put(ctx, owner, upload)
+	}
+	result, err := h.Records.WriteDuring(ctx, owner, *upload.RecordWrite, func(write func(*store.Tx) error) (err error) {
+		list, err = h.Holder.PutWith(ctx, owner, upload, write)
+		return err
+	})
+	list.RecordResult = &result
 	return list, err
 }
 

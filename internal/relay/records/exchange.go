@@ -29,17 +29,9 @@ const (
 // Exchange runs the validated operations of an account, each on the relay that
 // it names, and vouches for the writes. Other relays do not learn the account.
 func (s *Service) Exchange(ctx context.Context, owner address.Address, operations []api.RecordOperation) ([]api.RecordResult, error) {
-	writtenBytes := 0
-	for _, operation := range operations {
-		if operation.Write != nil {
-			writtenBytes += countChargedBytes(*operation.Write)
-		}
-	}
-	if !s.accountOperations.Allow(owner, len(operations)) {
-		return nil, api.Errorf(api.CodeRateLimited, "account has exceeded %d record operations per hour", accountOperationsPerHour)
-	}
-	if !s.accountBytes.Allow(owner, writtenBytes) {
-		return nil, api.Errorf(api.CodeRateLimited, "account has exceeded %d bytes of record writes per day", accountBytesPerDay)
+	writtenBytes, err := s.admitOperations(owner, operations)
+	if err != nil {
+		return nil, err
 	}
 	if areLookups(operations) {
 		return s.lookups.lookUp(ctx, owner, operations)
@@ -52,6 +44,22 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 	results := s.runRequests(ctx, operations, splitOperations(operations, math.MaxInt), usesSlots)
 	refund(results)
 	return results, nil
+}
+
+// admitOperations charges the rate limits of owner.
+func (s *Service) admitOperations(owner address.Address, operations []api.RecordOperation) (writtenBytes int, _ error) {
+	for _, operation := range operations {
+		if operation.Write != nil {
+			writtenBytes += countChargedBytes(*operation.Write)
+		}
+	}
+	if !s.accountOperations.Allow(owner, len(operations)) {
+		return 0, api.Errorf(api.CodeRateLimited, "account has exceeded %d record operations per hour", accountOperationsPerHour)
+	}
+	if !s.accountBytes.Allow(owner, writtenBytes) {
+		return 0, api.Errorf(api.CodeRateLimited, "account has exceeded %d bytes of record writes per day", accountBytesPerDay)
+	}
+	return writtenBytes, nil
 }
 
 // ExchangeBatch is Exchange for any number of the relay's own operations, which must be

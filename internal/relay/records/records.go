@@ -191,6 +191,9 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 	// tx is nil if no operation writes.
 	applyOperations := func(reader store.Reader, tx *store.Tx) error {
 		for index, operation := range operations {
+			if operation.IfPreviousWritten && results[index-1].Error != nil {
+				results[index].Error = cmp.Or(results[index].Error, api.Errorf(api.CodeConflict, "the previous write has failed"))
+			}
 			if results[index].Error != nil {
 				continue
 			}

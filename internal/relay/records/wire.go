@@ -26,6 +26,8 @@ const (
 	flagKnownSequence
 	flagUnchanged
 	flagWatch
+	// flagIfPrevious is for an operation, which has no flagError.
+	flagIfPrevious = flagError
 )
 
 func selectFlag(isSet bool, flag uint64) uint64 {
@@ -59,7 +61,8 @@ func encodeOperations(operations []api.RecordOperation) []byte {
 	for _, operation := range operations {
 		encoder.PutUint(selectFlag(operation.Write != nil, flagRecord) | selectFlag(operation.IfSequence != nil, flagIfSequence) |
 			selectFlag(operation.MustNotGrow, flagMustNotGrow) | selectFlag(operation.IsFromNewAccount, flagNewAccount) |
-			selectFlag(operation.KnownSequence != 0, flagKnownSequence) | selectFlag(operation.Watch, flagWatch))
+			selectFlag(operation.KnownSequence != 0, flagKnownSequence) | selectFlag(operation.Watch, flagWatch) |
+			selectFlag(operation.IfPreviousWritten, flagIfPrevious))
 		putRecord(encoder.PutBytes(operation.Key[:]), operation.Write)
 		if operation.IfSequence != nil {
 			encoder.PutUint(*operation.IfSequence)
@@ -86,6 +89,7 @@ func decodeOperations(body []byte, relay string) ([]api.RecordOperation, error) 
 		operations[index] = api.RecordOperation{
 			Relay: relay, Key: record.Key(key), Write: readRecord(decoder, flags),
 			MustNotGrow: flags&flagMustNotGrow != 0, IsFromNewAccount: flags&flagNewAccount != 0, Watch: flags&flagWatch != 0,
+			IfPreviousWritten: flags&flagIfPrevious != 0,
 		}
 		if flags&flagIfSequence != 0 {
 			operations[index].IfSequence = new(decoder.ReadUint())

@@ -13,7 +13,7 @@ var (
 	exampleOperations = []api.RecordOperation{
 		{Relay: "other.test", Key: record.Key{1}},
 		{Relay: "other.test", Key: record.Key{2}, Write: exampleRecord, IfSequence: new(uint64(0)), MustNotGrow: true},
-		{Relay: "other.test", Key: record.Key{3}, Write: exampleRecord, IsFromNewAccount: true},
+		{Relay: "other.test", Key: record.Key{3}, Write: exampleRecord, IsFromNewAccount: true, IfPreviousWritten: true},
 	}
 	exampleResults = []api.RecordResult{{}, {Record: exampleRecord, Error: api.Errorf(api.CodeConflict, "conflict")}, {ReplacedBytes: 553}}
 )
