@@ -46,6 +46,14 @@ func buildGroup(domains []string) api.Group {
 	return group
 }
 
+// buildWrite returns the first write of a new key.
+func buildWrite(byteCount int) (api.RecordOperation, error) {
+	secret := [32]byte(generateBytes(32))
+	signer := record.NewSigner(secret)
+	sealed, err := signer.Seal(secret, 1, make([]byte, byteCount))
+	return api.RecordOperation{Key: signer.Key(), Write: &sealed}, err
+}
+
 // sendMove makes the requests of `vostok move` on the only device of oldLogin.
 func sendMove(ctx context.Context, relays *network.Network, oldLogin api.Credentials, group api.Group) error {
 	ctx, cancel := context.WithTimeout(profile.WithSkipList(ctx, &profile.SkipList{}), time.Minute)
@@ -57,24 +65,24 @@ func sendMove(ctx context.Context, relays *network.Network, oldLogin api.Credent
 		recordRelays = append(recordRelays, domains[2+index])
 	}
 	secret := [32]byte(generateBytes(32))
-	signer, accountKey := record.NewSigner(secret), record.Key(generateBytes(32))
-	sealed, err := release.Release{Reference: release.Reference{Version: 1}}.Seal(signer, secret)
-	if err != nil {
+	signer := record.NewSigner(secret)
+	sealed, releaseErr := release.Release{Reference: release.Reference{Version: 1}}.Seal(signer, secret)
+	account, accountErr := buildWrite(accountRecordBytes)
+	locator, locatorErr := buildWrite(locatorBytes)
+	if err := errors.Join(releaseErr, accountErr, locatorErr); err != nil {
 		return err
 	}
-	// No relay verifies the first record under a key.
-	buildRecord := func(length int) *record.Record {
-		return &record.Record{Sequence: 1, Ciphertext: generateBytes(length), Signature: sealed.Signature}
-	}
+	account.IfSequence, locator.IfPreviousWritten = new(uint64), true
 	var writes []api.RecordOperation
 	addWrites := func(hosts []string, operation api.RecordOperation) {
 		for _, operation.Relay = range hosts {
 			writes = append(writes, operation)
 		}
 	}
-	addWrites(slices.Concat(domains[:2], recordRelays), api.RecordOperation{Key: accountKey, Write: buildRecord(accountRecordBytes), IfSequence: new(uint64)})
-	addWrites(recordRelays, api.RecordOperation{Key: record.Key(generateBytes(32)), Write: buildRecord(locatorBytes)})
+	addWrites(slices.Concat(domains[:1], recordRelays), account)
+	addWrites(recordRelays, locator)
 	addWrites(recordRelays, api.RecordOperation{Key: signer.Key(), Write: &sealed})
+	account.Relay = domains[1]
 
 	session, err := fetch.Dial(ctx, relays, oldLogin.Address, oldLogin.Password)
 	if err != nil {
@@ -85,7 +93,7 @@ func sendMove(ctx context.Context, relays *network.Network, oldLogin api.Credent
 	if err := session.Fetch(ctx, 0, func([]fetch.Message) error { return nil }); err != nil {
 		return err
 	}
-	if err := exchangeRecords(ctx, client.API, oldLogin, api.RecordOperation{Relay: domains[0], Key: accountKey}); err != nil {
+	if err := exchangeRecords(ctx, client.API, oldLogin, api.RecordOperation{Relay: domains[0], Key: account.Key}); err != nil {
 		return err
 	}
 	login := profile.GenerateCredentials(domains[1])
@@ -98,11 +106,14 @@ func sendMove(ctx context.Context, relays *network.Network, oldLogin api.Credent
 	drained := make(chan error, 1)
 	go func() {
 		_, err := client.API.PutDrain(ctx, oldLogin, api.DrainRequest{Version: 1, ForwardTo: []address.Address{login.Address}})
+		if err == nil {
+			_, err = client.API.GetFetchedIDs(ctx, oldLogin, api.FetchedIndexWeeks, "")
+		}
 		drained <- err
 	}()
 	_, err = client.API.PutUpload(ctx, login, api.Upload{
 		Version: 1, Hold: api.Duration(time.Hour), RecordRelays: recordRelays, ReleaseKey: signer.Key(), Release: sealed,
-		IsPublished: true, ProgressSeed: secret[:], EncryptionKey: secret[:], Groups: []api.Group{group},
+		IsPublished: true, ProgressSeed: secret[:], EncryptionKey: secret[:], Groups: []api.Group{group}, RecordWrite: &account,
 	})
 	return errors.Join(err, <-drained)
 }
