@@ -8,7 +8,6 @@ package record
 
 import (
 	"bytes"
-	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
@@ -17,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
@@ -34,6 +34,9 @@ const (
 
 	signatureContext = "vostok record v1\x00"
 )
+
+// verifyOptions accept the same signatures as crypto/ed25519, in half of its CPU time; see journal/arrival.md.
+var verifyOptions = ed25519.Options{Verify: ed25519.VerifyOptionsStdLib}
 
 // Key names a record. It is the public key that verifies it.
 type Key [ed25519.PublicKeySize]byte
@@ -120,7 +123,7 @@ func (r Record) Verify(key Key) error {
 	if err := r.Validate(); err != nil {
 		return err
 	}
-	if !ed25519.Verify(key[:], r.buildSignedMessage(), r.Signature) {
+	if !ed25519.VerifyWithOptions(key[:], r.buildSignedMessage(), r.Signature, &verifyOptions) {
 		return errors.New("record signature is invalid")
 	}
 	return nil

@@ -40,6 +40,24 @@ func TestSealedRecordOpensOnlyUnchanged(t *testing.T) {
 	})
 }
 
+// Earlier releases sign and verify with crypto/ed25519. The key of small order has signatures that verifiers disagree on.
+func TestSignaturesAgreeWithTheStandardLibrary(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		seed := [32]byte(rapid.SliceOfN(rapid.Byte(), 32, 32).Draw(t, "seed"))
+		signer := NewSigner(seed)
+		sealed, err := signer.Seal(seed, 1, nil)
+		if expected := ed25519.Sign(ed25519.NewKeyFromSeed(seed[:]), sealed.buildSignedMessage()); err != nil || !bytes.Equal(sealed.Signature, expected) {
+			t.Fatalf("the signature is %x, %v; expected %x", sealed.Signature, err, expected)
+		}
+		smallOrderPoints := rapid.SampledFrom([]Key{{}, {1}, {31: 0x80}, {0: 1, 31: 0x80}})
+		key, point := smallOrderPoints.Draw(t, "key"), smallOrderPoints.Draw(t, "point")
+		sealed.Signature = append(point[:], make([]byte, 32)...)
+		if isValid, expected := sealed.Verify(key) == nil, ed25519.Verify(key[:], sealed.buildSignedMessage(), sealed.Signature); isValid != expected {
+			t.Fatalf("the validity of %x under %x is %t, expected %t", sealed.Signature, key, isValid, expected)
+		}
+	})
+}
+
 func TestSizeLimit(t *testing.T) {
 	signer := NewSigner([32]byte{1})
 	if sealed, err := signer.Seal([32]byte{}, 1, make([]byte, MaxPlaintextSize)); err != nil || len(sealed.Ciphertext) != MaxCiphertextSize {
@@ -67,7 +85,7 @@ func FuzzOpen(f *testing.F) {
 			}
 		}
 		forged := Record{Sequence: 1, Ciphertext: input}
-		forged.Signature = ed25519.Sign(signer.private, forged.buildSignedMessage())
+		forged.Signature = ed25519.Sign(ed25519.PrivateKey(signer.private), forged.buildSignedMessage())
 		if plaintext, err := forged.Open(signer.Key(), [32]byte{9}); err == nil {
 			t.Fatalf("ciphertext made without the key opens as %x", plaintext)
 		}
