@@ -25,6 +25,7 @@ import (
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/relay/shutdown"
+	"example.org/vostok/internal/relay/slot"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/uptime"
 	"example.org/vostok/internal/relay/witness"
@@ -44,6 +45,7 @@ type services struct {
 	transport   *federation.Transport
 	receiver    *federation.Receiver
 	slots       *queue.Slots
+	moveSlots   *slot.Schedule
 	queue       *queue.Queue
 	holder      *holder.Service
 	drains      *drain.Service

@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/relay/importer"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/shutdown"
+	"example.org/vostok/internal/relay/slot"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/uptime"
 )
@@ -24,8 +25,10 @@ const bodyRepairTimeout = 30 * time.Second
 const mailboxMemoryDivisor, drainMemoryDivisor = 12, 48
 
 func (s *Server) buildMailboxServices(ctx context.Context, set *services) error {
+	set.moveSlots = slot.New(s.options.Clock, s.config.Domain)
 	set.accounts = account.New(account.Dependencies{
 		Store: s.store, Clock: set.expiryClock, Domain: s.config.Domain, Gate: set.gate, FormatAdvice: shutdown.FormatAdvice, IssuerKey: s.signer.GetIssuerKey(),
+		Slots: set.moveSlots,
 	})
 	dependencies := mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,

@@ -25,6 +25,6 @@ func (s *Server) buildReleaseServices(ctx context.Context, set *services) (err e
 		Domain: domain, Store: s.store, Queue: set.queue, Records: set.records, GetEpoch: set.mailboxes.GetEpoch,
 		Clock: timeSource, ExpiryClock: set.expiryClock, Logger: logger, QueryDeliveries: deliveries.New(s.buildDeliveriesOptions(set)).Answer,
 	})
-	set.routes = append(set.routes, httpd.UploadAPI{Holder: set.holder, Records: set.records, Gate: set.gate}.ListRoutes()...)
+	set.routes = append(set.routes, httpd.UploadAPI{Accounts: set.accounts, Holder: set.holder, Records: set.records, Gate: set.gate}.ListRoutes()...)
 	return err
 }

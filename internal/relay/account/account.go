@@ -21,6 +21,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/drainorder"
 	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/slot"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -95,7 +96,7 @@ func (a Account) IsReceiving() bool { return a.State == Active && a.Restriction 
 // is empty unless the password is a generated one.
 func (a Account) GetDrainOrderKey() []byte { return a.drainOrderKey }
 
-// Dependencies are the collaborators of a Service. Gate and FormatAdvice
+// Dependencies are the collaborators of a Service. Gate, Slots and FormatAdvice
 // are optional.
 type Dependencies struct {
 	Store *store.Store
@@ -103,6 +104,7 @@ type Dependencies struct {
 	Clock  *clock.Clock
 	Domain string
 	Gate   Gate
+	Slots  *slot.Schedule
 	// IssuerKey authenticates issued credentials. It is secret, and must outlive the store.
 	IssuerKey []byte
 	// FormatAdvice returns what the owner of a retired address should know, or "".
@@ -121,6 +123,7 @@ type Service struct {
 	logins        loginCache
 	activity      activityLog
 	moveStepCount atomic.Int32
+	slots         *slot.Schedule
 	formatAdvice  func(store.Reader) (string, error)
 
 	createHooks []func(*store.Tx, *Account) error
@@ -136,6 +139,7 @@ func New(dependencies Dependencies) *Service {
 	return &Service{
 		store: dependencies.Store, clock: dependencies.Clock, domain: dependencies.Domain, hasher: newHasher(),
 		gate: cmp.Or[Gate](dependencies.Gate, openGate{}), formatAdvice: dependencies.FormatAdvice, issuerKey: dependencies.IssuerKey,
+		slots:    cmp.Or(dependencies.Slots, slot.New(dependencies.Clock, dependencies.Domain)),
 		activity: activityLog{startedAt: dependencies.Clock.Now(), seconds: map[uint64]int64{}},
 	}
 }

@@ -3,7 +3,6 @@ package account
 import (
 	"context"
 	"sync"
-	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/store"
@@ -13,8 +12,6 @@ const (
 	// cacheGenerationSize bounds loginCache to about 10 MiB.
 	cacheGenerationSize = 16 << 10
 	maxDeniedAccounts   = 64 << 10
-	// sharedCommitDelay is how long a step of a move waits for others.
-	sharedCommitDelay = 25 * time.Millisecond
 )
 
 // loginCache spares the requests of one visit all but the first read of the account.
@@ -106,15 +103,4 @@ func (s *Service) findAccount(ctx context.Context, owner address.Address) (accou
 		s.logins.put(account, changeCount)
 	}
 	return account, found, err
-}
-
-// UpdateForMove runs a step of a move: a sign-up, the linking of its devices, or the
-// start of a drain. While several are in progress they wait briefly to share a commit.
-func (s *Service) UpdateForMove(ctx context.Context, function func(*store.Tx) error) error {
-	var delay time.Duration
-	if s.moveStepCount.Add(1) > 1 {
-		delay = sharedCommitDelay
-	}
-	defer s.moveStepCount.Add(-1)
-	return s.store.UpdateWithin(ctx, delay, function)
 }

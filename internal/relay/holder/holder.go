@@ -150,11 +150,11 @@ func CountActive(reader store.Reader) (count uint64, err error) {
 
 // Put stores request durably, and returns the uploads of owner afterwards.
 func (s *Service) Put(ctx context.Context, owner address.Address, request api.Upload) (api.UploadList, error) {
-	return s.PutWith(ctx, owner, request, func(*store.Tx) error { return nil })
+	return s.PutWith(ctx, owner, request, s.options.Store.Update)
 }
 
-// PutWith is Put, and also runs function in its transaction.
-func (s *Service) PutWith(ctx context.Context, owner address.Address, request api.Upload, function func(*store.Tx) error) (list api.UploadList, err error) {
+// PutWith is Put with update in place of [store.Store.Update].
+func (s *Service) PutWith(ctx context.Context, owner address.Address, request api.Upload, update func(context.Context, func(*store.Tx) error) error) (list api.UploadList, err error) {
 	content, err := checkUpload(request)
 	if err != nil {
 		return list, api.Errorf(api.CodeInvalidRequest, "%v", err)
@@ -166,7 +166,7 @@ func (s *Service) PutWith(ctx context.Context, owner address.Address, request ap
 	}
 	var uploads []*upload
 	isFirst := false
-	err = s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
+	err = update(ctx, func(tx *store.Tx) (err error) {
 		if uploads, err = listUploads(tx, owner, 0, s.readIndexes(tx)); err != nil {
 			return err
 		}
@@ -188,10 +188,8 @@ func (s *Service) PutWith(ctx context.Context, owner address.Address, request ap
 				}
 			}
 		}
-		if uploads, err = evictUpload(tx, uploads, stored); err != nil {
-			return err
-		}
-		return function(tx)
+		uploads, err = evictUpload(tx, uploads, stored)
+		return err
 	})
 	if err != nil {
 		return list, err

@@ -6,6 +6,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/records"
@@ -14,9 +15,10 @@ import (
 
 // UploadAPI serves api.PathUploads.
 type UploadAPI struct {
-	Holder  *holder.Service
-	Records *records.Service
-	Gate    *admission.Gate
+	Accounts *account.Service
+	Holder   *holder.Service
+	Records  *records.Service
+	Gate     *admission.Gate
 }
 
 // ListRoutes returns the endpoints.
@@ -49,10 +51,17 @@ func (h UploadAPI) putUpload(request *http.Request, owner address.Address) (any,
 
 func (h UploadAPI) storeUpload(ctx context.Context, owner address.Address, upload api.Upload) (list api.UploadList, _ error) {
 	if upload.RecordWrite == nil {
-		return h.Holder.Put(ctx, owner, upload)
+		return h.Holder.PutWith(ctx, owner, upload, h.Accounts.UpdateForMove)
 	}
 	result, err := h.Records.WriteDuring(ctx, owner, *upload.RecordWrite, func(write func(*store.Tx) error) (err error) {
-		list, err = h.Holder.PutWith(ctx, owner, upload, write)
+		list, err = h.Holder.PutWith(ctx, owner, upload, func(ctx context.Context, put func(*store.Tx) error) error {
+			return h.Accounts.UpdateForMove(ctx, func(tx *store.Tx) error {
+				if err := put(tx); err != nil {
+					return err
+				}
+				return write(tx)
+			})
+		})
 		return err
 	})
 	list.RecordResult = &result

@@ -40,7 +40,7 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 		return nil, api.Errorf(api.CodeInvalidRequest, "watch needs an exchange in which every operation is a read with is_lookup")
 	}
 	refund := s.chargeWrites(ctx, owner, operations)
-	usesSlots := writtenBytes > 0 && s.accountLoad.addRequest(time.Now(), owner.String(), s.slots.interval)
+	usesSlots := writtenBytes > 0 && s.options.Slots.AddSend(owner.String())
 	results := s.runRequests(ctx, operations, splitOperations(operations, math.MaxInt), usesSlots)
 	refund(results)
 	return results, nil
@@ -114,7 +114,7 @@ func (s *Service) runRequests(ctx context.Context, operations []api.RecordOperat
 			}
 		}
 		if usesSlots && domain != s.options.Domain {
-			waitForResults := s.batcher.add(domain, part, s.slots.computeSendDelay(time.Now(), domain), s.applyOnRelay)
+			waitForResults := s.batcher.add(domain, part, s.options.Slots.ComputeSendDelay(time.Now(), domain), s.applyOnRelay)
 			waits = append(waits, func() { setResults(waitForResults(ctx)) })
 		} else {
 			calls = append(calls, func() { setResults(s.applyOnRelay(ctx, domain, part)) })

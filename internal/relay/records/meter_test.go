@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/records"
+	"example.org/vostok/internal/relay/slot"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -41,6 +42,7 @@ func TestLargeResultsNeedMemoryFromTheBudget(t *testing.T) {
 	defer database.Close() //nolint:errcheck // The store is in memory.
 	memory := budget.New(totalBytes)
 	service := records.New(records.Options{
+		Slots:  slot.New(clock.System(), ownRelay),
 		Domain: ownRelay, Store: database, Clock: clock.System(), ExpiryClock: clock.System(), Logger: slog.New(slog.DiscardHandler),
 		VoucherQuotaBytes: totalBytes, Memory: memory,
 	})

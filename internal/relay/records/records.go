@@ -24,6 +24,7 @@ import (
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/schedule"
+	"example.org/vostok/internal/relay/slot"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -60,6 +61,7 @@ var (
 type Options struct {
 	Domain string
 	Store  *store.Store
+	Slots  *slot.Schedule
 	// Peers sends requests that other relays can attribute to Domain.
 	Peers peer.Caller
 	// Clock times the limits. ExpiryClock ends the Lifetime.
@@ -76,19 +78,16 @@ type Options struct {
 
 // Service is the record store of one relay. It is safe for concurrent use.
 type Service struct {
-	lookups       *lookupService
-	subscriptions *subscriptions
-	batcher       batcher
-	slots         slots
-	// accountLoad counts the writes of accounts, and voucherLoad those to this store.
-	accountLoad, voucherLoad loadMeter
-	options                  Options
-	timers                   *schedule.Schedule
-	accountOperations        *ratelimit.Limiter[address.Address]
-	accountBytes             *ratelimit.Limiter[address.Address]
-	voucherBytes             *ratelimit.Limiter[string]
-	accountGrowth            *ratelimit.Limiter[address.Address]
-	clientGrowth             *ratelimit.Limiter[string]
+	lookups           *lookupService
+	subscriptions     *subscriptions
+	batcher           batcher
+	options           Options
+	timers            *schedule.Schedule
+	accountOperations *ratelimit.Limiter[address.Address]
+	accountBytes      *ratelimit.Limiter[address.Address]
+	voucherBytes      *ratelimit.Limiter[string]
+	accountGrowth     *ratelimit.Limiter[address.Address]
+	clientGrowth      *ratelimit.Limiter[string]
 	// directory is nil until OpenDirectory.
 	directory *Directory
 
@@ -102,7 +101,6 @@ type Service struct {
 func New(options Options) *Service {
 	s := &Service{
 		options:           options,
-		slots:             slots{max(options.Clock.ToRealDuration(slotInterval), 1)},
 		accountOperations: ratelimit.New[address.Address](options.Clock, accountOperationsPerHour, time.Hour),
 		accountBytes:      ratelimit.New[address.Address](options.Clock, accountBytesPerDay, 24*time.Hour),
 		voucherBytes:      ratelimit.New[string](options.Clock, int(options.VoucherQuotaBytes), time.Hour),
@@ -215,7 +213,7 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 	if !hasWrites {
 		return results, s.options.Store.View(ctx, func(reader store.Reader) error { return applyOperations(reader, nil) })
 	}
-	err := s.options.Store.UpdateWithin(ctx, s.computeCommitDelay(voucher), func(tx *store.Tx) error { return applyOperations(tx, tx) })
+	err := s.options.Store.UpdateWithin(ctx, s.options.Slots.AddCommit(voucher), func(tx *store.Tx) error { return applyOperations(tx, tx) })
 	crashpoint.Reach("relay.records.after-write")
 	return results, err
 }
@@ -226,14 +224,6 @@ func buildReadResult(sequence uint64, stored *record.Record, knownSequence uint6
 		return api.RecordResult{Record: stored}
 	}
 	return api.RecordResult{Unchanged: sequence != 0 && sequence == knownSequence}
-}
-
-// computeCommitDelay returns 0 unless several vouchers keep the store busy.
-func (s *Service) computeCommitDelay(voucher string) time.Duration {
-	if now := time.Now(); s.voucherLoad.addRequest(now, voucher, s.slots.interval) {
-		return s.slots.computeCommitDelay(now, s.options.Domain)
-	}
-	return 0
 }
 
 // checkOperation does the checks that need no transaction.

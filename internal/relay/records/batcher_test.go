@@ -3,7 +3,6 @@ package records
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,43 +10,6 @@ import (
 
 	"example.org/vostok/internal/api"
 )
-
-func TestWritesSentInASlotCommitInThatSlot(t *testing.T) {
-	s := slots{slotInterval}
-	for offset := time.Duration(0); offset < 2*slotInterval; offset += 7 * time.Millisecond {
-		now, domain := time.Unix(1e9, 0).Add(offset), fmt.Sprintf("relay%d.test", offset/time.Millisecond)
-		sendDelay := s.computeSendDelay(now, domain)
-		if commitDelay := s.computeCommitDelay(now, domain); min(sendDelay, commitDelay) <= 0 || max(sendDelay, commitDelay) > slotInterval {
-			t.Fatalf("send delay is %v and commit delay %v, expected 0 to %v", sendDelay, commitDelay, slotInterval)
-		}
-		for _, latency := range []time.Duration{0, 30 * time.Millisecond, 150 * time.Millisecond} {
-			if delay := s.computeCommitDelay(now.Add(sendDelay+latency), domain); delay > 50*time.Millisecond {
-				t.Fatalf("a write that arrives %v after the slot waits %v, expected at most 50ms", latency, delay)
-			}
-		}
-	}
-}
-
-func TestLoadMeterIsBusyOnlyUnderSustainedLoadOfSeveralCallers(t *testing.T) {
-	for _, test := range []struct {
-		callerCount  int
-		gap          time.Duration
-		expectedBusy bool
-	}{{1, time.Millisecond, false}, {5, 2 * time.Second, false}, {5, 10 * time.Millisecond, true}} {
-		var meter loadMeter
-		now, isBusy := time.Unix(1e9, 0), false
-		for index := range 100 {
-			now = now.Add(test.gap)
-			isBusy = meter.addRequest(now, fmt.Sprint(index%test.callerCount), time.Second)
-		}
-		if isBusy != test.expectedBusy {
-			t.Errorf("%+v: isBusy is %v", test, isBusy)
-		}
-		if meter.addRequest(now.Add(time.Minute), "other", time.Second) {
-			t.Errorf("%+v: the meter is busy after a quiet minute", test)
-		}
-	}
-}
 
 func TestBatcherKeepsEachCallersOperationsInOneRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

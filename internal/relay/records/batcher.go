@@ -2,69 +2,12 @@ package records
 
 import (
 	"context"
-	"hash/crc32"
 	"sync"
 	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/peer"
 )
-
-// Each relay has one slot per slotInterval, at a time that all derive from its domain. A busy
-// voucher sends the writes of all its accounts in that slot, and a busy store commits in it, so
-// they share requests, wake-ups and fsyncs. A wrong clock only loses that saving.
-const (
-	// Two waits of slotInterval are shorter than the delay after which a device asks another relay.
-	slotInterval = 800 * time.Millisecond
-	// phaseCount is the number of different slots. A store collects writes for half the
-	// time between two, and treats those within lateSlotCount of them as sent in its slot.
-	phaseCount, lateSlotCount = 8, 2
-	// maxBurstCount is how many requests a quiet relay serves without waiting.
-	maxBurstCount = 16
-)
-
-// slots computes delays in real time.
-type slots struct{ interval time.Duration }
-
-// measureAge returns the time since the last slot of domain.
-func (s slots) measureAge(now time.Time, domain string) time.Duration {
-	phase := time.Duration(crc32.ChecksumIEEE([]byte(domain))%phaseCount) * s.interval / phaseCount
-	return (time.Duration(now.UnixNano()) - phase) % s.interval
-}
-
-func (s slots) computeSendDelay(now time.Time, domain string) time.Duration {
-	return s.interval - s.measureAge(now, domain)
-}
-
-func (s slots) computeCommitDelay(now time.Time, domain string) time.Duration {
-	age, step := s.measureAge(now, domain), max(s.interval/phaseCount/2, 1)
-	if age < lateSlotCount*s.interval/phaseCount {
-		return step - age%step
-	}
-	return s.interval - age + step
-}
-
-// loadMeter detects more than one request per interval. Consecutive requests of one caller
-// count once, because they may depend on each other. Its zero value is ready for use.
-type loadMeter struct {
-	mutex      sync.Mutex
-	lastCaller string
-	busyUntil  time.Time
-}
-
-// addRequest reports whether the request should wait for a slot.
-func (m *loadMeter) addRequest(now time.Time, caller string, interval time.Duration) (isBusy bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if burstStart := now.Add(-maxBurstCount * interval); m.busyUntil.Before(burstStart) {
-		m.busyUntil = burstStart
-	}
-	if caller != m.lastCaller && !now.Before(m.busyUntil) {
-		m.busyUntil = m.busyUntil.Add(interval)
-	}
-	m.lastCaller = caller
-	return now.Before(m.busyUntil)
-}
 
 // applyFunc runs operations, in order, on the relay at domain.
 type applyFunc func(ctx context.Context, domain string, operations []api.RecordOperation) ([]api.RecordResult, error)
