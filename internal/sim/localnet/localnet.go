@@ -48,6 +48,8 @@ const (
 
 // Options define a network.
 type Options struct {
+	// SharesCores makes LimitCores give all relay processes the same cores.
+	SharesCores bool
 	// Directory is created if necessary, and must not hold a network.
 	Directory string
 	// Executable is the vostok binary; the default is the running one.

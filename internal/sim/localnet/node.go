@@ -175,7 +175,11 @@ func (n *Node) applyCoreLimit() error {
 	if latest == nil || latest.hasExited() {
 		return nil
 	}
-	return cpulimit.RestrictCores(latest.command.Process.Pid, int(n.network.coreLimit.Load()), slices.Index(n.network.nodes, n))
+	group := slices.Index(n.network.nodes, n)
+	if n.network.options.SharesCores {
+		group = os.Getpid() // Simultaneous runs then seldom use the same cores.
+	}
+	return cpulimit.RestrictCores(latest.command.Process.Pid, int(n.network.coreLimit.Load()), group)
 }
 
 func (n *Node) waitUntilServing(ctx context.Context, started *process) error {

@@ -42,7 +42,9 @@ func listNotes(settings *scenario.Scenario) []string {
 	if horizon := settings.Hosts.SeedHorizon; horizon.Duration > 0 {
 		notes = append(notes, fmt.Sprintf("Offline devices that first act later than %v were seeded while the schedule ran.", horizon))
 	}
-	if count := settings.Hosts.RelayCores; count > 0 {
+	if count := settings.Hosts.RelayCores; count > 0 && settings.Hosts.RelaysShareCores {
+		notes = append(notes, fmt.Sprintf("In the measured window, all relay processes of a host shared %d cores.", count))
+	} else if count > 0 {
 		notes = append(notes, fmt.Sprintf("In the measured window, each relay process was confined to %d cores.", count))
 	}
 	if niceness := settings.Hosts.OfflineNiceness; niceness > 0 {

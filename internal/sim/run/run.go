@@ -355,6 +355,7 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 		Cluster:     localnet.Cluster{Hosts: r.options.Hosts, Index: r.options.HostIndex, ShareJoinFiles: r.shareJoinFiles},
 		HasPartners: r.settings.Scenario.Relays.HasPartners,
 		IsResumed:   r.options.IsResumed,
+		SharesCores: r.settings.Scenario.Hosts.RelaysShareCores,
 		Regions:     r.describeRegions(),
 		Authority:   authority,
 		DKIMKeyPEM:  seed.DKIMKeyPEM,
@@ -363,6 +364,7 @@ func (r *runner) createRelays(ctx context.Context, seed networkSeed) error {
 			limits, relays := &config.Limits, r.settings.Scenario.Relays
 			// Most simulated users connect only for their own actions.
 			limits.ExemptNetworks, limits.AccountsPerConnection = []netip.Prefix{}, 1000
+			limits.Connections = cmp.Or(relays.Connections, limits.Connections)
 			limits.ChatQuotaBytes, limits.UpdateQuotaBytes = cmp.Or(relays.ChatQuotaBytes, limits.ChatQuotaBytes), cmp.Or(relays.UpdateQuotaBytes, limits.UpdateQuotaBytes)
 		},
 	}

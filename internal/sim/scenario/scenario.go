@@ -56,6 +56,8 @@ type Relays struct {
 	// ChatQuotaBytes and UpdateQuotaBytes, if positive, replace the default quotas of a mailbox.
 	ChatQuotaBytes   int64 `toml:"chat_quota_bytes"`
 	UpdateQuotaBytes int64 `toml:"update_quota_bytes"`
+	// Connections, if positive, replaces the default limit of each node's connections.
+	Connections int `toml:"connections"`
 }
 
 // Network describes the paths between devices and relays.
@@ -266,6 +268,8 @@ type Hosts struct {
 	// RelayCores, if positive, confines each relay process to this many cores
 	// during the measured window.
 	RelayCores int `toml:"relay_cores"`
+	// RelaysShareCores makes those the same cores for all relay processes of a host.
+	RelaysShareCores bool `toml:"relays_share_cores"`
 	// OfflineNiceness, if positive, gives the devices of offline users client
 	// processes of their own. Those and the audit run at this nice value.
 	OfflineNiceness int `toml:"offline_niceness"`

@@ -100,6 +100,7 @@ func (s *Scenario) validate() error {
 
 	requireRange(v, "network.round_trip", s.Network.RoundTrip.Duration, 0, 10*time.Second)
 	requireRange(v, "network.users_per_address", s.Network.UsersPerAddress, 1, maxAccountCount)
+	requireRange(v, "relays.connections", s.Relays.Connections, 0, maxAccountCount)
 	requireRange(v, "relays.chat_quota_bytes", s.Relays.ChatQuotaBytes, 0, maxQuotaBytes)
 	requireRange(v, "relays.update_quota_bytes", s.Relays.UpdateQuotaBytes, 0, maxQuotaBytes)
 
