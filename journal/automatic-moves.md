@@ -16,7 +16,8 @@ and that 350,000 accounts must not act in the same minute.
 | Equal login and ID, and nothing else | The list is right, but there are two changes and two uploads, and a refusal of one device gives the account two addresses. |
 | A compare-and-swap on the target's copy of the account record | The first version (e8f6d28f). In 363 generated runs with 552 moves, it made two changes in one run with record relays: two devices returned together, only one had the notice, and they claimed on different relays. |
 | A compare-and-swap on the first record relay that answers | It took the record relays from after the change, and went only through the new relay. Two devices that synced together made two changes in 4 of 4 runs with Postfix and Dovecot as the target, and in 1 of 5 with different targets and the record relays down. A target that is a record relay also changes the order. |
-| The same among the record relays and own relays from before the change, through any own relay (kept) | One change in all of those runs. One more request between relays per move. The loser leaves an empty account behind if its target was another. |
+| The same among the record relays and own relays from before the change, through any own relay | One change in all of those runs. One more request between relays per move. The loser leaves an empty account behind if its target was another. A write that lost its reply still took effect, and devices that reached different first relays both won. |
+| A claim in a record of its own, offered to all those relays in order, each device continuing with the claim that it finds (kept) | One change in both of those cases, which made two before. A claim that loses is never merged. It costs an account with several devices five writes, and one with a single device none. |
 
 The login is still derived, so a crash after the sign-up costs no second account. The devices start 20 seconds apart, so
 that normally only one signs up and encrypts the updates. That does nothing for devices that return together after the time.
@@ -26,8 +27,8 @@ the dead relay, selected a partner. Two rules removed that. A device without a w
 on all of its candidates. And once a device without the notice can move too, all devices put the partners before the suggestions.
 
 One of 5,000 users in `scenarios/automatic-move` sent two sets, because the losing device's change appeared in the record minutes later. The likely cause, which a test
-reproduces, is a write that the first record relay applied without answering. A device now writes only to a relay that has just answered a read, and reads again after an
-unanswered write. That costs a second request. A relay that stalls between the two can still cause a second change.
+reproduces, is a write that the first record relay applied without answering. Writing only to a relay that had just answered a read narrowed that,
+but a relay that stalled between the two still caused a second change. The separate claim replaced it.
 
 After a move from a dead relay to a stock relay, no record has the change. A sibling that returned 40 minutes later made its own, and the contact got a
 second update, in 2 of 2 runs. The sibling derives the same login, so it now reads the first batch of that mailbox, where the first device's state is.
@@ -63,5 +64,10 @@ The demo failed at first, because the scheduler rounded every wait up to 5 secon
 
 At 41364562 nobody sent a second set, but the run failed on 3 chat messages. Each offline sender wrote to the closed relay, and read the contact's update 0.1 s
 later, in a further `send`. We infer that the fetch before the first had reached its limit of 2 seconds, since the chat p99 was 3.8 s then. A `send` does not query
-earlier messages, so the resend came with the sender's next sync. That was in the audit, 10 to 19 seconds after the recipient's. Two changes are untried: a `send` that
-learns an address could query and resend, and the audit could run all senders before any recipient.
+earlier messages, so the resend came with the sender's next sync. That was in the audit, 10 to 19 seconds after the recipient's. A `send` now queries the deliveries whose facts its fetch has changed,
+and resends those that are absent. Querying all that are due would have added a request to nearly every `send`.
+
+## A withdrawal that a device has missed
+
+A device moved on its last notice whenever the relay did not answer at the due time. Waiting for the relay would strand the users of one that dies after its notice. The partners
+probe it hourly and report its closing date, so a notice is now ignored while one of them has had an answer without it since.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/network"
@@ -227,10 +229,11 @@ func encodeRecordResults(results api.RecordResults) (*http.Response, error) {
 	return recorder.Result(), err
 }
 
-// lostReplyTransport lets each record operation on host take effect, and reports it as unavailable.
+// lostReplyTransport lets each record operation on host take effect, and reports it as unavailable once isStalled is set. A write sets it.
 type lostReplyTransport struct {
 	http.RoundTripper
-	host string
+	host      string
+	isStalled *atomic.Bool
 }
 
 func (l lostReplyTransport) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -249,7 +252,8 @@ func (l lostReplyTransport) RoundTrip(request *http.Request) (*http.Response, er
 		return nil, err
 	}
 	for index := range results.Results {
-		if exchange.Operations[index].Relay == l.host {
+		if operation := exchange.Operations[index]; operation.Relay == l.host && (operation.Write != nil || l.isStalled.Load()) {
+			l.isStalled.Store(true)
 			results.Results[index] = api.RecordResult{Error: api.Errorf(api.CodeUnavailable, "the reply of %s was lost", l.host)}
 		}
 	}
@@ -263,13 +267,13 @@ func TestLosingDeviceLeavesNoChangeOnARecordRelayThatDoesNotAnswer(t *testing.T)
 	phone := laptop.linkSibling()
 	syncDevices(laptop, phone)
 	directAPI := phone.API
-	phone.API = api.NewClient(lostReplyTransport{phone.Tunnels, "relay4.test"})
 	replaced := phone.getFirstLogin().Address
 	phone.Options.OnEvent = func(event types.Event) {
 		if _, isProposal := event.(types.ChangeProposed); isProposal {
 			relays.Stop(3)
 			replaceSimultaneously(t, []*testDevice{laptop}, []string{"relay2.test"})
 			relays.Restart(3)
+			phone.API = api.NewClient(lostReplyTransport{phone.Tunnels, "relay4.test", new(atomic.Bool)})
 		}
 	}
 	if _, err := phone.Moves.SaveReplacement(t.Context(), replaced, "relay3.test"); !errors.Is(err, move.ErrAlreadyReplaced) {
@@ -278,6 +282,22 @@ func TestLosingDeviceLeavesNoChangeOnARecordRelayThatDoesNotAnswer(t *testing.T)
 	phone.API = directAPI
 	requireNoError(t, phone.Records.ReadRecordRelays(t.Context()))
 	phone.requireDomains("relay2.test")
+}
+
+func TestSimultaneousAutoMovesMakeOneChangeIfTheFirstCopyAnswersOneDevice(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 4, relaytest.Options{Configure: suggestRecordRelays("relay4.test")})
+	laptop := createTestDevice(t, relays, 0)
+	phone := laptop.linkSibling()
+	syncDevices(laptop, phone)
+	var isStalled atomic.Bool
+	isStalled.Store(true)
+	phone.API = api.NewClient(lostReplyTransport{phone.Tunnels, "relay4.test", &isStalled})
+	replaceSimultaneously(t, []*testDevice{laptop, phone}, []string{"relay2.test", "relay3.test"})
+	syncDevices(laptop, phone, laptop)
+	if count := laptop.countAutomaticChanges(); count != 1 || phone.getFirstLogin() != laptop.getFirstLogin() {
+		t.Errorf("the account has %d automatic changes, expected 1 with one address", count)
+	}
 }
 
 func TestRelayThatWithholdsAHiddenMoveCannotMoveASibling(t *testing.T) {
@@ -423,5 +443,27 @@ func TestDeadRelayIsReplacedAfterAPartnerReportsThreeDays(t *testing.T) {
 	alice.requireDomains("relay2.test")
 	if status, err := alice.GetStatus(t.Context()); err != nil || len(status.Drains) != 1 {
 		t.Errorf("GetStatus = %+v, %v; expected the drain of the dead address", status, err)
+	}
+}
+
+func TestAbandonedClaimExpires(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 3, relaytest.Options{})
+	laptop := createTestDevice(t, relays, 0)
+	laptop.linkSibling()
+	replaced := laptop.getFirstLogin().Address
+	claim := func(id api.ID) (isTaken bool) {
+		a, err := laptop.Records.ReadAccount()
+		requireNoError(t, err)
+		previous, added := a.State.Clone(), []api.Credentials{profile.GenerateCredentials("relay2.test")}
+		requireNoError(t, a.State.AddChange(account.Change{ID: id, Time: account.NewTimestamp(relays.Clock().Now()), Added: added, Removed: []profile.Address{replaced}}))
+		isTaken, err = laptop.Records.ClaimReplacement(t.Context(), previous, a, replaced)
+		requireNoError(t, err)
+		return isTaken
+	}
+	claim("auto-1")
+	relays.Clock().Jump(25 * time.Hour)
+	if claim("auto-2") {
+		t.Error("a claim of 25 hours has won, expected the new one")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
@@ -33,72 +34,61 @@ func (s *StoredAccount) hadChange(id api.ID) bool {
 	return slices.ContainsFunc(s.changes, func(known account.Change) bool { return known.ID == id })
 }
 
-// ClaimReplacement writes changed, whose newest change removes replaced from previous, to one copy of the account
-// record. If that copy has no such address any more, it merges the copy into the profile instead, and isTaken is true.
+// maxClaimAge is the age from which a claim counts as abandoned. Its change would be dated too far back.
+const maxClaimAge = 24 * time.Hour
+
+// ClaimReplacement lets the devices agree on one change that removes replaced from previous. changed has that of this
+// device. If another one wins, it is merged into the profile, and isTaken is true.
 //
-// One relay thus serializes the devices: the first that answers among the record relays and the own relays of previous,
-// which are the same whichever target a device has selected. The new relay comes last.
-// The failure of all is no error: the change then merges like any concurrent one.
+// A claim is a record of its own, so one that loses has no effect, however late it is stored. The devices visit
+// the same relays in the same order. Each relay keeps the first claim, and a device continues with the one that it
+// finds, so all agree if any relay answers all. The failure of all is no error: the change then merges like any concurrent one.
 func (c *Service) ClaimReplacement(ctx context.Context, previous *account.State, changed *announce.Account, replaced profile.Address) (isTaken bool, err error) {
+	if !previous.HasSiblings() {
+		return false, nil
+	}
 	hosts := slices.Clone(previous.ListRecordRelays())
 	for _, own := range slices.Concat(previous.ListAddresses(), changed.State.ListAddresses()) {
 		if !slices.Contains(hosts, own.Domain()) {
 			hosts = append(hosts, own.Domain())
 		}
 	}
-	for _, host := range hosts {
-		result, isTaken := c.claimCopy(ctx, host, changed, replaced)
-		if isTaken {
-			return true, c.applySiblingWrite(ctx, result)
-		} else if result.Err == nil {
-			break
-		}
+	keys := c.deriveAccountRecord()
+	keys.signer = record.NewSigner(c.Identity.DeriveSecret("claim signing " + replaced.String()))
+	claim, err := keys.seal(changed.State, uint64(max(c.GetCorrectedTime(changed).UnixMilli(), 1)))
+	if err != nil {
+		return false, err
 	}
-	return false, nil
+	for _, host := range hosts {
+		claim = c.offerClaim(ctx, changed, host, keys, claim)
+	}
+	winner := keys.open("", &claim)
+	if winner.Err != nil || changed.State.Includes(&account.State{Changes: winner.State.Changes}) {
+		return false, winner.Err
+	}
+	return true, c.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
+		announce.ApplyStateMail(a, winner.State, now)
+		tx.NotifyWatcher()
+		return nil
+	})
 }
 
-// claimCopy runs the compare-and-swap loop on host. The result has the copy if it is taken, and otherwise only a failure.
-//
-// Each write follows a read. An unanswered write can still take effect after the device has lost on the next host.
-func (c *Service) claimCopy(ctx context.Context, host string, changed *announce.Account, replaced profile.Address) (_ announce.CopyResult, isTaken bool) {
-	keys, written := c.deriveAccountRecord(), changed.State.Clone()
-	sendOperation := func(operation api.RecordOperation) (*record.Record, error) {
-		operation.Relay, operation.Key = host, keys.signer.Key()
-		// A new proxy also asks an own relay that has timed out.
-		results, err := c.NewRecordProxy().Exchange(ctx, changed, []api.RecordOperation{operation})
-		if err != nil {
-			return nil, err
-		} else if results[0].Error != nil {
-			return nil, results[0].Error
-		}
-		return results[0].Record, nil
-	}
+// offerClaim stores offered on host unless that has a current claim, which it then returns. Otherwise it returns offered.
+func (c *Service) offerClaim(ctx context.Context, a *announce.Account, host string, keys accountRecord, offered record.Record) record.Record {
+	operation := api.RecordOperation{Relay: host, Key: keys.signer.Key(), IfSequence: new(uint64), Write: &offered}
 	for range maxSwapAttempts {
-		current, err := sendOperation(api.RecordOperation{})
-		if err != nil {
-			return announce.CopyResult{Err: err}, false
+		// A new proxy also asks an own relay that has timed out.
+		results, err := c.NewRecordProxy().Exchange(ctx, a, []api.RecordOperation{operation})
+		if err != nil || results[0].Record == nil || keys.open(host, results[0].Record).Err != nil {
+			break
 		}
-		stored := keys.open(host, current)
-		if stored.Err != nil {
-			return stored, false
+		stored := *results[0].Record
+		if stored.Sequence+uint64(maxClaimAge.Milliseconds()) > offered.Sequence {
+			return stored
 		}
-		if slices.Contains(stored.State.ListRemovedAddresses(), replaced) {
-			if changed.State.Includes(&account.State{Changes: stored.State.Changes}) {
-				return announce.CopyResult{}, false // An earlier write has taken effect.
-			}
-			return stored, true
-		}
-		written.Merge(stored.State)
-		sealed, err := keys.seal(written, c.selectSequence(stored.Sequence))
-		if err != nil {
-			return announce.CopyResult{Err: err}, false
-		}
-		_, err = sendOperation(api.RecordOperation{IfSequence: &stored.Sequence, Write: &sealed})
-		if err == nil || api.HasCode(err, api.CodeForbidden) || api.HasCode(err, api.CodeRateLimited) {
-			return announce.CopyResult{Err: err}, false
-		}
+		operation.IfSequence = &stored.Sequence
 	}
-	return announce.CopyResult{Err: errRecordContended}, false
+	return offered
 }
 
 // SearchAccountRecord merges the copies of the account record on hosts, if the account has siblings and no
