@@ -71,3 +71,8 @@ and resends those that are absent. Querying all that are due would have added a 
 
 A device moved on its last notice whenever the relay did not answer at the due time. Waiting for the relay would strand the users of one that dies after its notice. The partners
 probe it hourly and report its closing date, so a notice is now ignored while one of them has had an answer without it since.
+
+## A copy of an only device
+
+A profile was put back from before its move, without a record relay, and its former relay died. It moved automatically to a third relay and never read the second, although that was a
+partner and had its account record. The search on the partners had been limited to accounts with several devices, and now runs for all.

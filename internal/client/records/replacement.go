@@ -91,11 +91,11 @@ func (c *Service) offerClaim(ctx context.Context, a *announce.Account, host stri
 	return offered
 }
 
-// SearchAccountRecord merges the copies of the account record on hosts, if the account has siblings and no
-// record relay that works. A sibling that has left the same dead relay has written one on its new relay.
+// SearchAccountRecord merges the copies of the account record on hosts, if the account has no record relay that works.
+// A sibling that has left the same dead relay has written one on its new relay. So may the original of a restored profile have.
 func (c *Service) SearchAccountRecord(ctx context.Context, hosts []string) error {
 	a, err := c.ReadAccount()
-	if err != nil || !a.State.HasSiblings() || slices.ContainsFunc(a.State.ListRecordRelays(), func(host string) bool {
+	if err != nil || slices.ContainsFunc(a.State.ListRecordRelays(), func(host string) bool {
 		isOwn := slices.ContainsFunc(a.State.ListAddresses(), func(own profile.Address) bool { return own.Domain() == host })
 		return !isOwn && a.Progress.Copies[host].Failure.Since.IsZero()
 	}) {
