@@ -78,3 +78,8 @@ address straight to the third. The sender knew only the second, found the update
 
 Two generated schedules reported an update as two hours late. It had reached the contact's only known mailbox in time, and that relay closed before anyone read it, so the checker
 never saw the copy. Its rule for that case takes the addresses that the upload may have had, but a later list replaced the earlier one in the loop. It now keeps the oldest. The product was right.
+
+## A full disk at the new relay
+
+It deferred a forward for 28 minutes and answered `absent` meanwhile, so the sender's 10 minutes had passed before the drain's next retry. It now answers `disk_full`, which restarts them for an update.
+`mailbox_full` would not do: that also stands for the chat quota, under which updates still arrive.

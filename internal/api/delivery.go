@@ -139,6 +139,8 @@ const (
 	CauseNoMailbox DeliveryCause = "no_mailbox"
 	// CauseMailboxFull means that the mailbox defers mail.
 	CauseMailboxFull DeliveryCause = "mailbox_full"
+	// CauseDiskFull means that the destination defers all mail for lack of space.
+	CauseDiskFull DeliveryCause = "disk_full"
 	// CauseRefused means that the destination has refused this ID permanently.
 	CauseRefused DeliveryCause = "refused"
 	// CauseTooLarge means that the destination has refused this ID for its size.

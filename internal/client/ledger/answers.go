@@ -176,8 +176,10 @@ func (d *decider) applyAddressAnswers(to address.Address) (absentVia []address.A
 		case answer.IsStock && hasVostokAnswer:
 		case answer.Status == api.DeliveryRetryAfter:
 			isWaiting, d.Query.RetryAfter = true, min(max(d.Query.RetryAfter, time.Duration(answer.RetryAfter), time.Second), maxRetryAfter)
-		// The user's relay keeps trying a full mailbox, also while the device is offline.
-		case answer.IsStock, answer.Status == api.DeliveryAbsent, answer.Status == api.DeliveryHandedOver, answer.Cause == api.CauseMailboxFull:
+		// The user's relay keeps trying a full mailbox, also while the device is offline. A full disk
+		// may be deferring a forward too, and no relay would drop a repeated update.
+		case answer.IsStock, answer.Status == api.DeliveryAbsent, answer.Status == api.DeliveryHandedOver, answer.Cause == api.CauseMailboxFull,
+			answer.Cause == api.CauseDiskFull && !d.input.IsUpdate:
 			absentVia = append(absentVia, answer.Via)
 		default:
 			// The queue of a relay that cannot reach the domain does not hold back one that can.
@@ -214,6 +216,8 @@ func (d *decider) explainWait(answer Answer, target Target) string {
 		return "another mail server answers in place of the relay"
 	case answer.Reason != "":
 		return dsn.SanitizeText(answer.Reason)
+	case answer.Cause == api.CauseDiskFull:
+		return "the relay's disk is full"
 	case answer.Cause == api.CauseNoMailbox:
 		return "the relay has no such mailbox"
 	case d.computeDueTime(target.SubmittedAt, d.input.MaxLatency).After(d.input.Now):

@@ -267,6 +267,15 @@ func TestDecide(t *testing.T) {
 			s.submitDelivery()
 			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseMailboxFull))
 		}, resent},
+		{"a full disk gets a resend of chat", func(s *scenario) {
+			s.submitDelivery()
+			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseDiskFull))
+		}, resent},
+		{"a full disk gets no resend of an update", func(s *scenario) {
+			s.input.IsUpdate = true
+			s.submitDelivery()
+			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseDiskFull))
+		}, unreached},
 		{"a delivery without known targets waits", func(s *scenario) { s.Delivery = Delivery{}; s.applyAnswers(absent) }, outcome{state: StatePending, needsLookup: true}},
 		{"a queued delivery is not resent", func(s *scenario) { s.submitDelivery(); s.applyAnswers(queued, absentAtSecond) }, pending},
 		{"a late delivery causes lookups", func(s *scenario) { s.submitDelivery(); s.advanceClock(time.Minute); s.applyAnswers(queued) }, unreached},

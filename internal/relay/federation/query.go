@@ -29,6 +29,7 @@ const (
 var wireAnswers = []api.DeliveryAnswer{
 	{Status: api.DeliveryAbsent}, {Status: api.DeliveryStored}, {Status: api.DeliveryFetched},
 	{Status: api.DeliveryWait, Cause: api.CauseNoMailbox}, {Status: api.DeliveryWait, Cause: api.CauseMailboxFull}, {Status: api.DeliveryRetryAfter},
+	{Status: api.DeliveryWait, Cause: api.CauseDiskFull},
 }
 
 var (

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -41,6 +42,10 @@ func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuer
 	if err != nil {
 		return nil, err
 	}
+	var relayCause api.DeliveryCause
+	if s.store.CheckSpace() != nil {
+		relayCause = api.CauseDiskFull
+	}
 	answers := make([][]api.DeliveryAnswer, len(queries))
 	for queryIndex, query := range queries {
 		current := lookups[query.Address]
@@ -49,8 +54,8 @@ func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuer
 			answer := &answers[queryIndex][index]
 			if answer.Status = current.statuses[id]; answer.Status == api.DeliveryStored {
 				answer.Position = position
-			} else if answer.Status == api.DeliveryAbsent && current.waitCause != "" {
-				answer.Status, answer.Cause = api.DeliveryWait, current.waitCause
+			} else if cause := cmp.Or(current.waitCause, relayCause); answer.Status == api.DeliveryAbsent && cause != "" {
+				answer.Status, answer.Cause = api.DeliveryWait, cause
 			}
 		}
 	}

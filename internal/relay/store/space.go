@@ -67,6 +67,9 @@ func (tx *Tx) CheckSpace() error {
 	return tx.space.checkSpace(tx.allowance)
 }
 
+// CheckSpace is Tx.CheckSpace outside a transaction.
+func (s *Store) CheckSpace() error { return (&Tx{space: s.disk.space}).CheckSpace() }
+
 // Allowance is the bytes of the reserve that a write may use because it frees data.
 type Allowance uint64
 
