@@ -95,7 +95,7 @@ var mutations = []mutation{
 		{"relay/store/lineage.go", "if hasAbandoned || hasLostBlobs {", "if MUTANT && last.Epoch != 0 { lineage[0].Epoch = last.Epoch } else OLD"},
 	}},
 	{"holder-reports-later-epoch", "reach", "mutation-update-rollback", []edit{
-		{"relay/holder/status.go", "mergeReceipts(status.Receipts, progress.Positions)", `OLD
+		{"relay/holder/status.go", "mergeReceipts(status.Receipts, progress)", `OLD
 			for domain := range status.Receipts {
 				if MUTANT { status.Receipts[domain] = api.Position{Epoch: s.options.Queue.(*queue.Queue).GetDomain(domain).Lineage.GetEpoch()} }
 			}`},
