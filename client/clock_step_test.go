@@ -22,7 +22,7 @@ func TestClockThatIsSetDuringAMoveShiftsNeitherVersionNorRelease(t *testing.T) {
 			contact := f.createContactOf(mover, 0)
 			var hasStepped atomic.Bool
 			mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
-				if request.URL.Path == api.PathInfo && !isClockReadable {
+				if request.URL.Path == api.PathInfo && !isClockReadable && hasStepped.Load() {
 					return nil, errInjected
 				}
 				if request.URL.Path == api.PathAccount && !hasStepped.Swap(true) {

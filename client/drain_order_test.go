@@ -90,12 +90,14 @@ func TestMoveIsNotQueuedUntilItsDrainStartsWithoutTheDevice(t *testing.T) {
 		}
 		return new(net.Dialer).DialContext(ctx, protocol, hostPort)
 	}).WithConnectionWrapper(func(socket net.Conn) net.Conn { return submissionFilter{socket, &isSubmissionDown} })
-	mover, err := client.Create(t.Context(), t.TempDir(), f.Domain(0), client.Options{Network: relays})
-	f.requireSuccess(err)
-	defer func() { f.requireSuccess(mover.Close()) }()
-	f.createContactOf(&recordingDevice{Client: mover, fixture: f}, 1)
+	mover := f.openDevice(func(directory string, options client.Options) (*client.Client, error) {
+		options.Network = relays
+		return client.Create(t.Context(), directory, f.Domain(0), options)
+	})
+	f.createContactOf(mover, 1)
 	f.Stop(0)
 	isSubmissionDown.Store(true)
+	mover.refusePath(api.PathMessages)
 	result, err := mover.Move(t.Context(), f.Domain(1), client.MoveOptions{})
 	f.requireSuccess(err)
 	status, err := mover.GetStatus(t.Context())

@@ -57,7 +57,7 @@ func TestMoveHoldsTheUpdateAndDrainsTheOldAddress(t *testing.T) {
 	moved := f.requireQueued(mover.Move(t.Context(), "https://"+strings.ToUpper(f.Domain(1))+"/", client.MoveOptions{}))
 	expectedRequests := []string{
 		"relay1.test GET fetched-ids", "relay1.test POST record-exchange", "relay1.test PUT drain",
-		"relay2.test POST record-exchange", "relay2.test PUT account", "relay2.test PUT uploads",
+		"relay2.test GET info", "relay2.test POST record-exchange", "relay2.test PUT account", "relay2.test PUT uploads",
 	}
 	if requests := mover.takeRequests(); !slices.Equal(requests, expectedRequests) {
 		t.Errorf("requests are %q, expected %q", requests, expectedRequests)

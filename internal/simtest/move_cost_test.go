@@ -2,17 +2,17 @@ package simtest
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/relay/counter"
 )
 
-// The counts are those of all relays together, for a move to a relay that has none of the user's records.
-func TestMoveCostsTheRelaysTheExpectedOperations(t *testing.T) {
-	const text = `
+const moveCostSchedule = `
 settings final_phase=15m
 relay old
 relay r1
@@ -22,33 +22,70 @@ relay r4
 user alice old offline
 user bob old offline devices=2
 user carol old offline
-contacts carol alice bob
-0s sync alice
-0s sync bob
+user dave old offline
+user erin old offline
+contacts erin alice bob carol dave
+0s  send erin carol
+10s sync alice
+10s sync bob
+10s sync carol
+10s sync dave
 `
+
+// measureMove moves user to a relay that has none of their records, unless target is set. It returns the
+// increase of the counters of all relays together. The handshakes of links are left out.
+func measureMove(w *World, user, target string) (counts map[string]uint64, moveErr error) {
+	time.Sleep(time.Minute)
+	requireNoError(w.UseClient(user, func(ctx context.Context, device *client.Client) error {
+		status, err := device.GetStatus(ctx)
+		if target == "" {
+			target = slices.DeleteFunc([]string{"r1.test", "r2.test", "r3.test", "r4.test"}, func(domain string) bool { return slices.Contains(status.RecordRelays, domain) })[0]
+		}
+		before := counter.GetAll()
+		_, moveErr = device.Move(ctx, target, client.MoveOptions{})
+		time.Sleep(2 * time.Second) // The copy of the drain reaches its witness.
+		counts = counter.GetAll()
+		for name := range counts {
+			counts[name] -= before[name]
+		}
+		return err
+	}))
+	counts["handshakes"] -= counts["link_handshakes"] / 2 // Both ends count those.
+	return counts, moveErr
+}
+
+func TestMoveCostsTheRelaysTheExpectedOperations(t *testing.T) {
 	names := []string{"handshakes", "https_requests", "imap_commands", "record_operations", "record_signature_checks", "transactions"}
-	expectedByUser := map[string][]uint64{"alice": {2, 3, 5, 13, 12, 8}, "bob": {2, 3, 5, 16, 12, 8}}
-	RunText(t, text, Options{Script: func(w *World) {
-		for _, user := range []string{"alice", "bob"} {
-			time.Sleep(time.Minute)
-			var before map[string]uint64
-			requireNoError(w.UseClient(user, func(ctx context.Context, device *client.Client) error {
-				status, err := device.GetStatus(ctx)
-				if err != nil {
-					return err
-				}
-				targets := slices.DeleteFunc([]string{"r1.test", "r2.test", "r3.test", "r4.test"}, func(domain string) bool { return slices.Contains(status.RecordRelays, domain) })
-				before = counter.GetAll()
-				_, err = device.Move(ctx, targets[0], client.MoveOptions{})
-				return err
-			}))
-			after := counter.GetAll()
-			after["handshakes"] -= (after["link_handshakes"] - before["link_handshakes"]) / 2 // Both ends count those.
-			for index, name := range names {
-				if count, expected := after[name]-before[name], expectedByUser[user][index]; count != expected {
-					t.Errorf("the move of %s has cost %d %s, expected %d", user, count, name, expected)
+	RunText(t, moveCostSchedule, Options{Script: func(w *World) {
+		for _, test := range []struct {
+			name, user, step string
+			expected         []uint64
+		}{
+			{name: "one device", user: "alice", expected: []uint64{2, 4, 5, 13, 12, 8}},
+			{name: "two devices", user: "bob", expected: []uint64{2, 4, 5, 16, 12, 8}},
+			{name: "fetched mail", user: "carol", expected: []uint64{2, 5, 6, 13, 12, 9}},
+			{name: "old relay down", user: "dave", step: "kill old", expected: []uint64{4, 8, 0, 10, 10}}, // The retries of the drain order take transactions too.
+		} {
+			if test.step != "" {
+				requireNoError(w.Do(test.step))
+			}
+			counts, err := measureMove(w, test.user, "")
+			requireNoError(err)
+			for index, expected := range test.expected {
+				if name := names[index]; counts[name] != expected {
+					t.Errorf("%s: the move has cost %d %s, expected %d", test.name, counts[name], name, expected)
 				}
 			}
+		}
+	}})
+}
+
+// Otherwise each attempt at an overloaded target would hold a connection to the relay that everybody leaves.
+func TestMoveToASilentRelayCostsTheOldOneNothing(t *testing.T) {
+	RunText(t, moveCostSchedule+"30s pause r1 for=5m", Options{Script: func(w *World) {
+		counts, err := measureMove(w, "alice", "r1.test")
+		if _, isSignUpError := errors.AsType[*move.SignUpError](err); !isSignUpError || counts["handshakes"] != 0 || counts["imap_commands"] != 0 {
+			t.Errorf("the move has returned %v after %d handshakes and %d IMAP commands, expected a failed sign-up and none", err, counts["handshakes"], counts["imap_commands"])
 		}
 	}})
 }

@@ -112,6 +112,9 @@ func (c *Client) changeList(ctx context.Context, onlyRelay string, save func(con
 	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, skipped))
 	defer cancel()
 	defer c.HTTPTransport.CloseIdleConnections()
+	if err := c.Moves.WaitForAdmission(ctx, onlyRelay); err != nil {
+		return types.ChangeResult{}, err
+	}
 	if _, err := c.refresh(ctx, changeRefreshTimeout); err != nil {
 		return types.ChangeResult{}, err
 	}
@@ -139,6 +142,7 @@ func (c *Client) changeList(ctx context.Context, onlyRelay string, save func(con
 		return types.ChangeResult{}, err
 	}
 	if created, info := saved.GetSignUp(); created != "" {
+		ctx = profile.WithSharedConnection(ctx, *info.Login)
 		// The relay may die before this device is online again.
 		c.LogFailure(ctx, "store the partner relays", c.Store.Update(ctx, func(tx *store.Tx) error {
 			return automove.RecordInfo(tx, created.Domain(), info, c.Clock.Now())

@@ -61,26 +61,13 @@ func (c *Client) reconcileChange(ctx context.Context, upload func() error) error
 	c.LogFailure(ctx, "upload fetched IDs", fetchedids.UploadCopiesOfFailedRelays(ctx, c.Profile))
 	var drainErr, locatorErr error
 	var workers sync.WaitGroup
-	uploaded := make(chan struct{})
 	startWorkers := func(force bool) {
-		located := make(chan struct{})
-		workers.Go(func() {
-			defer close(located)
-			c.waitForConnection(uploaded)
-			_, locatorErr = c.Records.ReconcileLocator(ctx, force)
-		})
-		workers.Go(func() {
-			// The drains come first. Each ID is then either in the copied index, or forwarded with its mail.
-			_, drainErr = c.Drains.ReconcileDrains(ctx, force)
-			c.waitForConnection(located)
-			_, err := c.reconcileFetchedIDs(ctx)
-			c.LogFailure(ctx, "copy fetched IDs", err) // A failure only makes senders repeat mail.
-		})
+		workers.Go(func() { drainErr = c.drainAndCopyFetchedIDs(ctx, force) })
+		workers.Go(func() { _, locatorErr = c.Records.ReconcileLocator(ctx, force) })
 	}
 	before, err := c.Records.ReadAccount()
 	startWorkers(true)
 	announceErr := upload()
-	close(uploaded)
 	if workers.Wait(); err != nil {
 		return err
 	}
@@ -91,15 +78,6 @@ func (c *Client) reconcileChange(ctx context.Context, upload func() error) error
 		workers.Wait()
 	}
 	return errors.Join(announceErr, err, drainErr, c.DropRelayFailure(ctx, "write locator record", locatorErr))
-}
-
-// waitForConnection returns when finished is closed, or after the hedge delay. A request beside
-// another to the same relay would need a second TLS connection.
-func (c *Client) waitForConnection(finished <-chan struct{}) {
-	select {
-	case <-finished:
-	case <-time.After(c.Records.GetHedgeDelay()):
-	}
 }
 
 // readBeforeUpload lets a waiting block or address take effect before updates leave the device.

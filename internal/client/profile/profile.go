@@ -56,6 +56,7 @@ type Profile struct {
 	API           *api.Client
 	Submitter     *submit.Submitter
 
+	transport       http.RoundTripper
 	keyPins         keyPins
 	currentDeviceID atomic.Pointer[api.ID]
 	// eventMutex is held during Options.OnEvent.
@@ -77,14 +78,15 @@ func New(options types.Options) *Profile {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	c.HTTPTransport = c.Network.NewHTTPTransport()
-	c.Tunnels = &fetch.Tunnels{Fallback: c.HTTPTransport, SelectRoute: selectRoute}
+	c.Tunnels = &fetch.Tunnels{Fallback: sharingTransport{c.HTTPTransport}, SelectRoute: selectRoute}
 	var transport http.RoundTripper = c.Tunnels
 	if options.WrapHTTPTransport != nil {
 		transport = options.WrapHTTPTransport(transport)
 	}
-	c.API = api.NewClient(skippingTransport{transport})
+	c.transport = skippingTransport{transport}
+	c.API = api.NewClient(c.transport)
 	c.Submitter = submit.New(c.Network)
-	c.Submitter.Tunnel = c.Tunnels.Call
+	c.Submitter.Tunnel = c.callOpenConnection
 	return c
 }
 

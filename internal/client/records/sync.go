@@ -70,7 +70,10 @@ func (p *RecordProxy) mergeCopies(ctx context.Context, a *announce.Account, host
 
 	if len(waiting) > 0 {
 		s.startMerge(ctx, waiting[0].Credentials, hosts)
-		waiting = append(waiting[1:], waiting[0])
+		// A relay that has just created the address would need a connection for each further request.
+		if waiting = append(waiting[1:], waiting[0]); p.hasSignedUp {
+			waiting = waiting[:len(waiting)-1]
+		}
 	}
 	delay := p.GetHedgeDelay()
 	hedge := time.NewTicker(delay)
@@ -169,8 +172,8 @@ func (s *recordSync) listResults(isEarly bool) (results []announce.CopyResult) {
 }
 
 // startNextRelay sends one request per unresolved copy through the first usable
-// relay of waiting, and returns the remaining ones. The last one has carried the
-// request for all copies, and is usable only while that runs.
+// relay of waiting, and returns the remaining ones. One that has carried the
+// request for all copies is usable only while that runs.
 func (s *recordSync) startNextRelay(ctx context.Context, waiting []announce.Mailbox) []announce.Mailbox {
 	for index, mailbox := range waiting {
 		if s.ended[mailbox.Address] {

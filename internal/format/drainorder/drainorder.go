@@ -20,6 +20,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/eddsa"
 )
 
 const (
@@ -120,7 +121,7 @@ func Decode(value []byte) (order Order, isValid bool) {
 
 // Verify reports whether the order from Parse or Decode is signed by key, which may be empty.
 func (o Order) Verify(key ed25519.PublicKey) bool {
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, append([]byte(signatureContext), o.content...), o.signature)
+	return eddsa.Verify(key, append([]byte(signatureContext), o.content...), o.signature)
 }
 
 // ComputeProof returns the answer to the order signed that only a holder of key can give. The key is

@@ -18,6 +18,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"golang.org/x/crypto/chacha20poly1305"
+
+	"example.org/vostok/internal/format/eddsa"
 )
 
 const (
@@ -34,9 +36,6 @@ const (
 
 	signatureContext = "vostok record v1\x00"
 )
-
-// verifyOptions accept the same signatures as crypto/ed25519, in half of its CPU time; see journal/arrival.md.
-var verifyOptions = ed25519.Options{Verify: ed25519.VerifyOptionsStdLib}
 
 // Key names a record. It is the public key that verifies it.
 type Key [ed25519.PublicKeySize]byte
@@ -123,7 +122,7 @@ func (r Record) Verify(key Key) error {
 	if err := r.Validate(); err != nil {
 		return err
 	}
-	if !ed25519.VerifyWithOptions(key[:], r.buildSignedMessage(), r.Signature, &verifyOptions) {
+	if !eddsa.Verify(key[:], r.buildSignedMessage(), r.Signature) {
 		return errors.New("record signature is invalid")
 	}
 	return nil

@@ -16,6 +16,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"example.org/vostok/internal/format/eddsa"
 )
 
 const (
@@ -152,7 +154,7 @@ func verifyDigest(key tagList, keyType string, digest, signature []byte) error {
 	encoded := key.decodeBase64("p")
 	switch {
 	case keyType == "ed25519" && key["k"] == keyType && len(encoded) == ed25519.PublicKeySize: // RFC 8463
-		isValid = ed25519.Verify(encoded, digest, signature)
+		isValid = eddsa.Verify(encoded, digest, signature)
 	case keyType == "rsa" && (key["k"] == "" || key["k"] == keyType):
 		parsed, err := x509.ParsePKIXPublicKey(encoded)
 		if err != nil { // RFC 6376 names this form, and its example has the other.
