@@ -39,7 +39,7 @@ A guard of 4 KiB keeps the text in overflow pages, which SQLite never moves. The
 | CPU to store one message, in runs at different times | 349 to 485 µs | 305 to 379 µs |
 
 The last row shows only that the cost is within the noise. The upgrade of such a profile took 6 to 9 s, and 15 s with Cyrillic text.
-On English text, ten searches and three listings printed the same bytes as `e8142287`.
+On English text, nine searches and four listings printed the same bytes as `e8142287`.
 
 Listings also summarized all deliveries between their first and last ID, which is most of a profile for a search. They now name their messages.
 
