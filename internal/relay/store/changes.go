@@ -58,10 +58,8 @@ func (c *blobChanges) encode(buffer, rows []byte) []byte {
 		encoder.PutUint(uint64(id))
 	}
 	fields := encoder.PutUint(uint64(len(rows))).Bytes()
-	if cap(buffer) < len(fields)+len(rows)+len(c.payload) {
-		return bytes.Join([][]byte{fields, rows, c.payload}, nil) // Unlike append, it clears nothing first.
-	}
-	return append(append(append(buffer[:0], fields...), rows...), c.payload...)
+	buffer = slices.Grow(buffer[:0], len(fields)+len(rows)+len(c.payload))
+	return append(append(append(buffer, fields...), rows...), c.payload...)
 }
 
 // decodeChanges returns parts of data.

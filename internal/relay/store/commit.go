@@ -126,7 +126,7 @@ func (s *Store) runCommitLoop() {
 		s.requests.startCommit(now.Add(pace.chooseInterval(now, current.members, s.overlay.byteCount)), current.ordinary.requestCount > 0)
 		committedHistory := s.advancePosition()
 		changes, err := s.overlay.sealChanges(buffer)
-		if _, isLocal := s.log.(localLog); isLocal && changes != nil && cap(changes) <= 4*maxGroupBytes {
+		if changes != nil && cap(changes) <= 4*maxGroupBytes {
 			buffer = changes
 		}
 		switch s.failure = cmp.Or(s.failure, err); {
@@ -143,7 +143,9 @@ func (s *Store) runCommitLoop() {
 				s.history.Store(&committedHistory)
 			}
 		}
-		s.overlay.sealed.reset()
+		if s.overlay.sealed.reset(); s.failure != nil {
+			buffer = nil // The log may still be reading it.
+		}
 		s.requests.finishGroup(current.members, current.ordinary.elapsed+time.Since(now))
 		// The result of a failed or read-only transaction may depend on an earlier write of the group.
 		for _, pending := range current.members {

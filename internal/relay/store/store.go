@@ -25,8 +25,8 @@ var ErrClosed = errors.New("store is closed")
 
 // Log makes a Store's writes durable.
 type Log interface {
-	// Commit is called for one group of transactions at a time, and owns
-	// changes. It returns nil once they are durable and applied to the Disk.
+	// Commit is called for one group of transactions at a time. It returns nil once
+	// changes are durable and applied to the Disk, and then keeps no reference to them.
 	// After an error their outcome is unknown, and every later Update fails.
 	Commit(changes []byte) error
 	// Confirm returns nil if, at some time after the call began, the Disk had
