@@ -95,7 +95,7 @@ func (s *Service) IndexJournal(ctx context.Context) error {
 			return cmp.Or(cmp.Compare(len(firstKey), len(secondKey)), bytes.Compare(firstKey, secondKey))
 		})
 		for err == nil && len(mailboxes) > 0 {
-			err = s.store.Update(ctx, func(tx *store.Tx) (err error) {
+			err = s.store.Update(s.prioritizeIndexing(ctx), func(tx *store.Tx) (err error) {
 				mailboxes, err = s.indexMailboxes(tx, cached, mailboxes)
 				return err
 			})
@@ -116,6 +116,16 @@ func (s *Service) IndexJournal(ctx context.Context) error {
 		s.journal.markIndexed(bounds.next)
 	}
 	return err
+}
+
+// prioritizeIndexing makes the next step wait for no other owner's turn if the journal is filling
+// up. With the share of one among hundreds of senders, it would overflow, and each further
+// slice would cost two rows.
+func (s *Service) prioritizeIndexing(ctx context.Context) context.Context {
+	if s.journal.measure() < s.indexingBytes {
+		return ctx
+	}
+	return store.WithOwner(ctx, "")
 }
 
 // indexMailboxes returns the mailboxes of sealed that did not fit in the transaction.
