@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -41,7 +42,9 @@ const (
 	maxBufferedBytes = 32 << 20
 	// maxPendingBytes is the amount of unwritten frames at which data waits.
 	maxPendingBytes = 128 << 10
-	pingInterval    = 5 * time.Second
+	// A tunnel is busy while its writes are less than busyInterval apart.
+	busyInterval = time.Millisecond
+	pingInterval = 5 * time.Second
 	// silenceTimeout ends a tunnel on which no byte moves.
 	silenceTimeout = 4 * pingInterval
 )
@@ -62,6 +65,7 @@ type Tunnel struct {
 	// pending holds the frames for the next write. spare is the previous buffer.
 	pending, spare []byte
 	isWriting      bool
+	writtenAt      time.Time
 	hasRoom        sync.Cond
 	isClosed       bool
 }
@@ -202,8 +206,15 @@ func (t *Tunnel) flushAndUnlock() {
 		t.mutex.Unlock()
 		return
 	}
+	t.isWriting = true
+	// A write rarely blocks, so on a busy tunnel the runnable goroutines add their frames first.
+	if time.Since(t.writtenAt) < busyInterval && len(t.pending) < maxFrameBytes {
+		t.mutex.Unlock()
+		runtime.Gosched()
+		t.mutex.Lock()
+	}
 	frames := t.pending
-	t.pending, t.spare, t.isWriting = t.spare[:0], nil, true
+	t.pending, t.spare, t.writtenAt = t.spare[:0], nil, time.Now()
 	t.hasRoom.Broadcast()
 	t.mutex.Unlock()
 	// A write that hangs ends when Run finds the other end silent, or it does.
