@@ -36,7 +36,9 @@ func (p *pacer) chooseInterval(now time.Time, members []*request, byteCount int)
 		if member.maxDelay <= 0 {
 			waitingCount++
 		}
-		p.owners |= 1 << (crc32.ChecksumIEEE([]byte(GetOwner(member.ctx))) % 64)
+		if bits.OnesCount64(p.owners) < crowdOwnerCount {
+			p.owners |= 1 << (crc32.ChecksumIEEE([]byte(GetOwner(member.ctx))) % 64)
+		}
 	}
 	switch {
 	case byteCount >= maxGroupBytes/2:
