@@ -15,7 +15,7 @@ import (
 func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err error) {
 	domain, timeSource, logger := s.config.Domain, s.options.Clock, s.options.Logger
 	set.peers = peer.New(peer.Options{
-		Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig, Logger: logger, UsesP256: s.config.Federation.UseP256,
+		Domain: domain, Network: s.options.Network, TLSConfig: s.tlsConfig, Logger: logger, UsesP256: s.config.Federation.UseP256, ChargeLink: set.gate.ChargeLink,
 	})
 	set.transport = federation.New(federation.Options{
 		Domain: domain, Network: s.options.Network, Store: s.store, Peers: set.peers, HTTP: set.peers, Signer: s.signer,

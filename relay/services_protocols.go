@@ -59,7 +59,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 
 // wrapListener adds the limits and TLS to the socket of service.
 func (s *Server) wrapListener(set *services, service network.Service, attached net.Listener) net.Listener {
-	socket := set.gate.LimitListener(attached, buildRefusal(service, s.tlsConfig))
+	socket := set.gate.LimitListener(attached, service, buildRefusal(service, s.tlsConfig))
 	switch service {
 	case network.SMTP, network.SubmissionSTARTTLS:
 		return socket

@@ -17,6 +17,9 @@ const (
 	// fallbackDelay is the wait for one endpoint before the next is tried in
 	// parallel (RFC 8305, section 5).
 	fallbackDelay = 250 * time.Millisecond
+	// handshakeDelay is added once the endpoint has accepted the connection. It is then more likely
+	// busy than hung, and another node would only pass a second connection to the same leader.
+	handshakeDelay = 350 * time.Millisecond
 	// nextHostDelay applies instead before a less preferred mail host (RFC 5321,
 	// section 5.1).
 	nextHostDelay = 5 * time.Second
@@ -34,10 +37,10 @@ type attempt struct {
 	// previous, unless nil, is the last attempt at the same endpoint.
 	previous *attempt
 
-	// finished is closed after err and hasConnected are set.
-	finished     chan struct{}
-	err          error
-	hasConnected bool
+	hasConnected atomic.Bool
+	// finished is closed after err is set.
+	finished chan struct{}
+	err      error
 }
 
 // planAttempts returns rounds with one attempt for each endpoint. With prefersLeader, the first
@@ -70,12 +73,22 @@ func (a *attempt) isRedundant(openCount *atomic.Int32) bool {
 	}
 	<-a.previous.finished
 	wasClosed := errors.Is(a.previous.err, io.EOF) || errors.Is(a.previous.err, syscall.ECONNRESET)
-	return !a.previous.hasConnected || !a.previous.requiresLeader && (!wasClosed || openCount.Load() == 0)
+	return !a.previous.hasConnected.Load() || !a.previous.requiresLeader && (!wasClosed || openCount.Load() == 0)
+}
+
+// waitUntilFinished returns false after timeout.
+func (a *attempt) waitUntilFinished(ctx context.Context, timeout time.Duration) bool {
+	select {
+	case <-a.finished:
+	case <-ctx.Done():
+	case <-time.After(timeout):
+		return false
+	}
+	return true
 }
 
 // connect returns the first result of open that has no error, and closes the sockets of
 // later ones. It starts on the next endpoint as soon as one fails, or after a delay.
-// open returns the socket with an error too, if it has connected.
 func connect[T any](ctx context.Context, n *Network, domain string, service Service, prefersLeader bool,
 	open func(context.Context, *attempt) (T, net.Conn, error),
 ) (selected T, answered Endpoint, err error) {
@@ -92,7 +105,7 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var running sync.WaitGroup
-	var isSelected atomic.Bool
+	var isSelected, isOverloaded atomic.Bool
 	var openCount atomic.Int32
 	attempts := planAttempts(endpoints, service, prefersLeader)
 	for index, current := range attempts {
@@ -104,8 +117,12 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 			openCount.Add(1)
 			result, socket, err := open(ctx, current)
 			openCount.Add(-1)
-			if current.err, current.hasConnected = err, socket != nil; current.previous != nil {
+			if current.err = err; current.previous != nil {
 				current.previous.err = nil // It may only mean that the node is a follower.
+			}
+			if service.HasImplicitTLS() && isOverloadAlert(err) {
+				isOverloaded.Store(true)
+				cancel()
 			}
 			if err != nil {
 				return
@@ -120,10 +137,8 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 		if index+1 < len(attempts) && attempts[index+1].ServerName != current.ServerName {
 			delay = nextHostDelay
 		}
-		select {
-		case <-current.finished:
-		case <-ctx.Done():
-		case <-time.After(delay):
+		if !current.waitUntilFinished(ctx, delay) && current.hasConnected.Load() {
+			current.waitUntilFinished(ctx, handshakeDelay)
 		}
 		if ctx.Err() != nil {
 			break
@@ -131,6 +146,9 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 	}
 	if running.Wait(); isSelected.Load() {
 		return selected, answered, nil
+	}
+	if isOverloaded.Load() {
+		return selected, answered, fmt.Errorf("connect to %s (%s): %w", domain, service, ErrOverloaded)
 	}
 	var failures []error
 	for _, failed := range attempts {

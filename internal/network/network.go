@@ -94,6 +94,8 @@ type Network struct {
 	acceptsSelfSigned bool
 	acceptsPinnedKeys bool
 	pins              KeyPins
+	// onOverload, unless nil, is called before DialTLS waits for an overloaded relay.
+	onOverload func()
 	// isExcluded, unless nil, selects the endpoints to which no connection is made.
 	isExcluded func(Endpoint) bool
 }
@@ -236,7 +238,23 @@ func (n *Network) DialEndpoint(ctx context.Context, domain string, service Servi
 //
 // For HTTPS it looks for the leader of a three-node relay, which spares a follower
 // the forwarding of every request. Any other node serves if that fails.
+//
+// After ErrOverloaded it tries once more, after overloadBackoff.
 func (n *Network) DialTLS(ctx context.Context, domain string, service Service) (net.Conn, error) {
+	connection, err := n.dialTLSOnce(ctx, domain, service)
+	if !errors.Is(err, ErrOverloaded) {
+		return connection, err
+	}
+	if n.onOverload != nil {
+		n.onOverload()
+	}
+	if !waitFor(ctx, overloadBackoff.Delay(0)) {
+		return nil, err
+	}
+	return n.dialTLSOnce(ctx, domain, service)
+}
+
+func (n *Network) dialTLSOnce(ctx context.Context, domain string, service Service) (net.Conn, error) {
 	return dialWithHandshake(ctx, n, domain, service, service == HTTPS, func(socket net.Conn, current *attempt) (net.Conn, error) {
 		config := n.TLSConfig(current.ServerName)
 		if current.requiresLeader {
@@ -267,6 +285,7 @@ func dialWithHandshake[T any](ctx context.Context, n *Network, domain string, se
 		if socket, err = n.dialTCP(ctx, current.Endpoint); err != nil {
 			return result, nil, err
 		}
+		current.hasConnected.Store(true)
 		stop := context.AfterFunc(ctx, func() { socket.Close() })
 		if result, err = handshake(socket, current); !stop() {
 			err = fmt.Errorf("handshake with %s: %w", current.ServerName, ctx.Err())

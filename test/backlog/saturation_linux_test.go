@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
@@ -35,8 +37,9 @@ const (
 	// The accounts below loadAccountCount cause the load, and those above it are quiet.
 	loadAccountCount = 1800
 	connectionLimit  = loadAccountCount / saturationFactor
-	quietPairCount   = 4
-	quietInterval    = 250 * time.Millisecond
+	chatSenderCount  = 600
+	quietPairCount   = 12
+	quietInterval    = time.Second
 	chatBatchSize    = 8
 )
 
@@ -48,31 +51,45 @@ func BenchmarkSaturation(b *testing.B) {
 	b.Run("movers", func(b *testing.B) {
 		r, builder := startSaturationRun(b, 0), newUploadBuilder(b)
 		move := func(ctx context.Context, _ int) int { return r.moveUser(ctx, builder) }
-		peak := r.measurePhase("peak", func(ctx context.Context) { r.offerInTurn(ctx, capacityMoverCount, move) })
-		r.measureOverload(peak, func(ctx context.Context) { r.offerAtRate(ctx, saturationFactor*peak, move) })
+		r.measureOverload(capacityMoverCount, move, func(peak float64) offerFunc {
+			return func(ctx context.Context) { r.offerAtRate(ctx, saturationFactor*peak, move) }
+		})
 	})
 	for name, relays := range map[string][2]int{"outbound": {saturatedIndex, peerIndex}, "inbound": {peerIndex, saturatedIndex}, "local": {saturatedIndex, saturatedIndex}} {
 		b.Run("chat-"+name, func(b *testing.B) {
 			r := startSaturationRun(b, 0)
 			send := r.newChatLoad(relays[0], relays[1], chatBatchSize)
-			peak := r.measurePhase("peak", func(ctx context.Context) { r.offerInTurn(ctx, capacityMoverCount, send) })
-			// Each sender keeps to its part of the rate for as long as its relay does.
-			interval := time.Duration(float64(loadAccountCount*chatBatchSize*time.Second) / (saturationFactor * peak))
-			r.measureOverload(peak, func(ctx context.Context) {
-				r.offerInTurn(ctx, loadAccountCount, paceWork(interval, send))
+			r.measureOverload(capacityMoverCount, send, func(peak float64) offerFunc {
+				// The senders are connected already, so that only their chat is the overload.
+				var senders errgroup.Group
+				senders.SetLimit(capacityMoverCount)
+				for index := range chatSenderCount {
+					senders.Go(func() error {
+						send(b.Context(), index)
+						return nil
+					})
+				}
+				requireNoError(b, senders.Wait())
+				// Each sender keeps to its part of the rate for as long as its relay does.
+				interval := time.Duration(float64(chatSenderCount*chatBatchSize*time.Second) / (saturationFactor * peak))
+				return func(ctx context.Context) { r.offerInTurn(ctx, chatSenderCount, paceWork(interval, send)) }
 			})
 		})
 	}
 	b.Run("connections", func(b *testing.B) {
 		r := startSaturationRun(b, connectionLimit)
 		send := r.newChatLoad(saturatedIndex, saturatedIndex, 1)
-		peak := r.measurePhase("peak", func(ctx context.Context) { r.offerInTurn(ctx, connectionLimit*8/10, send) })
-		r.measureOverload(peak, func(ctx context.Context) { r.offerInTurn(ctx, loadAccountCount, send) })
+		r.measureOverload(connectionLimit*8/10, send, func(float64) offerFunc {
+			return func(ctx context.Context) { r.offerInTurn(ctx, loadAccountCount, send) }
+		})
 	})
 }
 
 // workFunc returns the number of operations that have succeeded.
 type workFunc func(ctx context.Context, workerIndex int) int
+
+// offerFunc causes load until ctx ends.
+type offerFunc func(ctx context.Context)
 
 type saturationRun struct {
 	b         *testing.B
@@ -80,6 +97,9 @@ type saturationRun struct {
 	relays    *network.Network
 	// completedCount counts the confirmed operations of the load, and clientCount its source addresses.
 	completedCount, clientCount atomic.Int64
+	// quietPairCount counts the pairs of all phases, each of which has new accounts.
+	quietPairCount int
+	electionCount  uint64
 }
 
 func startSaturationRun(b *testing.B, maxConnections int) *saturationRun {
@@ -162,9 +182,9 @@ func countAccepted(results []submit.Result) int {
 
 // paceWork makes each worker start once per interval, at a phase of its own.
 func paceWork(interval time.Duration, work workFunc) workFunc {
-	start, counts := time.Now(), make([]int, loadAccountCount)
+	start, counts := time.Now(), make([]int, chatSenderCount)
 	return func(ctx context.Context, index int) int {
-		sleepUntil(ctx, start.Add(interval*time.Duration(counts[index]*loadAccountCount+index)/loadAccountCount))
+		sleepUntil(ctx, start.Add(interval*time.Duration(counts[index]*chatSenderCount+index)/chatSenderCount))
 		counts[index]++
 		return work(ctx, index)
 	}
@@ -226,35 +246,41 @@ func (r *saturationRun) takeSample(countsQueues bool) saturationSample {
 	return sample
 }
 
-func (r *saturationRun) measureOverload(peak float64, offer func(context.Context)) {
-	if directory := os.Getenv("PROFILE_DIR"); directory != "" {
+// measureOverload measures the peak before and after the overload, because the store grows meanwhile.
+func (r *saturationRun) measureOverload(peakWorkerCount int, work workFunc, prepareOverload func(peak float64) offerFunc) {
+	offerPeak := func(ctx context.Context) { r.offerInTurn(ctx, peakWorkerCount, work) }
+	peak := r.measurePhase("peak", offerPeak)
+	offer, directory := prepareOverload(peak), os.Getenv("PROFILE_DIR")
+	if directory != "" {
 		requireNoError(r.b, r.processes.StartCPUProfiles(r.b.Context(), directory, "overload"))
-		defer func() { requireNoError(r.b, r.processes.SaveCPUProfiles(r.b.Context())) }()
 	}
-	r.b.ReportMetric(r.measurePhase("overload", offer)/peak, "overload/peak")
+	overload := r.measurePhase("overload", offer)
+	if directory != "" {
+		requireNoError(r.b, r.processes.SaveCPUProfiles(r.b.Context()))
+	}
+	r.b.ReportMetric(2*overload/(peak+r.measurePhase("after", offerPeak)), "overload/peak")
+	r.b.ReportMetric(float64(r.electionCount), "elections")
 	r.b.ReportMetric(0, "ns/op")
 }
 
 // measurePhase returns the operations per second that the relays have served during offer.
-func (r *saturationRun) measurePhase(phase string, offer func(context.Context)) float64 {
+func (r *saturationRun) measurePhase(phase string, offer offerFunc) float64 {
 	requireNoError(r.b, r.processes.WaitUntilSettled(r.b.Context()))
 	ctx, cancel := context.WithCancel(r.b.Context())
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer cancel()
-	// The recipients of the peak phase may still get a message, so each phase has its own.
-	nextAccount := loadAccountCount
-	if phase != "peak" {
-		nextAccount += 3 * quietPairCount
-	}
+	measuredFrom := time.Now().Add(quietInterval + warmUpDuration)
 	paths := map[string]*quietPath{"inbound": {from: peerIndex, to: saturatedIndex}, "outbound": {from: saturatedIndex, to: peerIndex},
 		"connecting": {from: saturatedIndex, to: saturatedIndex, reconnects: true}}
 	for _, path := range paths {
+		path.measuredFrom = measuredFrom
 		for range quietPairCount {
-			nextAccount++
-			path.startPair(ctx, r, nextAccount, &clients)
+			r.quietPairCount++
+			path.startPair(ctx, r, loadAccountCount+r.quietPairCount, &clients)
 		}
 	}
+	time.Sleep(quietInterval) // The quiet accounts connect.
 	isChat, initial := r.b.Name() != "BenchmarkSaturation/movers", r.takeSample(false)
 	clients.Go(func() { offer(ctx) })
 	time.Sleep(warmUpDuration)
@@ -265,13 +291,15 @@ func (r *saturationRun) measurePhase(phase string, offer func(context.Context)) 
 	clients.Wait()
 	for name, path := range paths {
 		slices.Sort(path.latencies)
-		r.b.ReportMetric(path.latencies[len(path.latencies)*99/100].Seconds(), fmt.Sprintf("%s-%s-p99-s", phase, name))
+		if phase == "overload" {
+			r.b.ReportMetric(path.latencies[len(path.latencies)*99/100].Seconds(), name+"-p99-s")
+		}
 	}
 	servedCount := last.servedCount - first.servedCount
 	rate := servedCount / last.at.Sub(first.at).Seconds()
 	r.b.ReportMetric(rate, phase+"/s")
 	r.b.ReportMetric(servedCount/(last.cpuSeconds-first.cpuSeconds), phase+"/CPU-s")
-	r.b.ReportMetric(float64(last.term-initial.term), phase+"-elections")
+	r.electionCount += last.term - initial.term
 	return rate
 }
 
@@ -281,6 +309,8 @@ type quietPath struct {
 	from, to int
 	// reconnects makes each message come from a new client.
 	reconnects bool
+	// Messages that are due before measuredFrom do not count.
+	measuredFrom time.Time
 
 	mutex     sync.Mutex
 	latencies []time.Duration
@@ -342,6 +372,6 @@ func (p *quietPath) startPair(ctx context.Context, r *saturationRun, accountInde
 		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.latencies = append(p.latencies, latencies...)
+		p.latencies = append(p.latencies, latencies[1+p.measuredFrom.Sub(start)/quietInterval:]...)
 	})
 }

@@ -61,12 +61,14 @@ type Gate struct {
 	signUps       *ratelimit.Limiter[budget.Owner]
 	failedLogins  *ratelimit.Limiter[budget.Owner]
 	uploads       *budget.Budget
-	handshakes    *budget.Budget
-	computations  *budget.Budget
-	work          *ratelimit.Limiter[budget.Owner]
-	freeWork      *ratelimit.Limiter[budget.Owner]
-	sharedWork    *ratelimit.Limiter[struct{}]
-	connections   connectionTable
+	processors    processorQueue
+	// inputs is the lane of processors for the connections that have logged in.
+	inputs       lane
+	computations *budget.Budget
+	work         *ratelimit.Limiter[budget.Owner]
+	freeWork     *ratelimit.Limiter[budget.Owner]
+	sharedWork   *ratelimit.Limiter[struct{}]
+	connections  connectionTable
 
 	refusedConnections, refusedLogins, refusedSignUps atomic.Uint64
 	// overloadedAt is when the limit on connections last affected a client, or nil.
@@ -76,7 +78,7 @@ type Gate struct {
 // New returns a Gate for the accounts in database. memory may be nil.
 func New(database *store.Store, timeSource *clock.Clock, memory *budget.Budget, limits Limits) *Gate {
 	gate := &Gate{
-		store: database, clock: timeSource, memory: memory, uploads: budget.New(uploadSlots), handshakes: newProcessorBudget(),
+		store: database, clock: timeSource, memory: memory, uploads: budget.New(uploadSlots),
 		computations: newProcessorBudget(), work: ratelimit.New[budget.Owner](timeSource, workBurst, workPeriod),
 		freeWork:      ratelimit.New[budget.Owner](timeSource, freeWorkBurst, workPeriod),
 		sharedWork:    ratelimit.New[struct{}](timeSource, processorCount*sharedWorkRate, time.Second),
@@ -85,7 +87,7 @@ func New(database *store.Store, timeSource *clock.Clock, memory *budget.Budget, 
 		signUps:       ratelimit.New[budget.Owner](timeSource, 1, time.Hour),
 		failedLogins:  ratelimit.New[budget.Owner](timeSource, 1, time.Hour),
 	}
-	gate.connections.initialize(func() { gate.overloadedAt.Store(new(timeSource.Now())) })
+	gate.connections.initialize(timeSource, func() { gate.overloadedAt.Store(new(timeSource.Now())) })
 	gate.SetLimits(limits)
 	return gate
 }

@@ -3,13 +3,11 @@ package admission
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"sync/atomic"
 
 	"example.org/vostok/internal/relay/budget"
-	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/stack"
 )
 
@@ -23,16 +21,14 @@ const (
 	largeHeaderBytes  = 2 << 20
 )
 
-var handshakeCount = counter.New("handshakes", "TLS handshakes on the public ports.")
-
 // connection is a connection that LimitListener has accepted.
 type connection struct {
 	net.Conn
 	gate   *Gate
 	origin origin
 	// group, the elements and the two flags are guarded by the mutex of the table.
-	group                *connectionGroup
-	element, idleElement *list.Element
+	group                                *connectionGroup
+	element, idleElement, reserveElement *list.Element
 	// isBusy means that connectionTable.busyCount includes the connection.
 	isLoggedIn, isBusy bool
 
@@ -40,8 +36,10 @@ type connection struct {
 	meteredBytes  atomic.Int64
 	meteredFields atomic.Int32
 	largeHeader   atomic.Pointer[meteredInput]
-	handshakeSlot atomic.Pointer[budget.Reservation]
-	isClosed      atomic.Bool
+	// isGated is set with isLoggedIn, for the reader.
+	isGated  atomic.Bool
+	input    inputState
+	isClosed atomic.Bool
 }
 
 type meteredInput struct {
@@ -92,7 +90,14 @@ func (c *connection) RemoteAddr() net.Addr {
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {
-	c.releaseHandshakeSlot()
+	count, err := c.readMetered(buffer)
+	if count > 0 && c.isGated.Load() {
+		c.admitInput(count, count < len(buffer))
+	}
+	return count, err
+}
+
+func (c *connection) readMetered(buffer []byte) (int, error) {
 	meteredBytes := c.meteredBytes.Load()
 	if meteredBytes < 0 {
 		return c.Conn.Read(buffer)
@@ -127,15 +132,9 @@ func (c *connection) reserveHeader() (*meteredInput, error) {
 	return input, nil
 }
 
-func (c *connection) Write(data []byte) (int, error) {
-	c.releaseHandshakeSlot()
-	return c.Conn.Write(data)
-}
-
 func (c *connection) Close() error {
 	c.isClosed.Store(true)
 	c.releaseHeader()
-	c.releaseHandshakeSlot()
 	err := c.Conn.Close()
 	c.gate.connections.remove(c)
 	return err
@@ -145,36 +144,4 @@ func (c *connection) releaseHeader() {
 	if input := c.largeHeader.Swap(nil); input != nil {
 		input.reservation.Release()
 	}
-}
-
-func (c *connection) releaseHandshakeSlot() {
-	if c.handshakeSlot.Load() != nil {
-		c.handshakeSlot.Swap(nil).Release()
-	}
-}
-
-// LimitHandshakes returns config with a queue before the key exchange and the
-// signature, in which clients take turns. Thousands of handshakes at once would
-// otherwise be ahead of every chat message in the scheduler's queue. A handshake
-// holds its slot only from the ClientHello to its next I/O.
-func (g *Gate) LimitHandshakes(config *tls.Config) *tls.Config {
-	limited := config.Clone()
-	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		handshakeCount.Add(1)
-		if accepted := findConnection(hello.Conn); accepted != nil {
-			slot, err := g.handshakes.Reserve(hello.Context(), accepted.origin.client, 1)
-			if err != nil {
-				return nil, err
-			}
-			if accepted.handshakeSlot.Store(slot); accepted.isClosed.Load() {
-				accepted.releaseHandshakeSlot()
-				return nil, net.ErrClosed
-			}
-		}
-		if config.GetConfigForClient == nil {
-			return nil, nil
-		}
-		return config.GetConfigForClient(hello)
-	}
-	return limited
 }

@@ -4,16 +4,17 @@ import (
 	"net"
 	"time"
 
+	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/ratelimit"
 )
 
 const (
-	// A refusal costs a TLS handshake. Past either limit, a connection is closed
-	// without one, so that retries do not slow an overloaded relay down.
-	maxConcurrentRefusals = 16
-	maxRefusalsPerSecond  = 100
-	refusalTimeout        = 5 * time.Second
+	// A refusal costs a TLS handshake. Past either limit, a connection gets only
+	// an alert, so that retries do not slow an overloaded relay down.
+	maxConcurrentRefusals       = 16
+	refusalBurst, refusalPeriod = 100, 10 * time.Second
+	refusalTimeout              = 5 * time.Second
 )
 
 var evictionCount = counter.New("evicted_connections", "Connections that were closed to make room for a new one.")
@@ -24,14 +25,15 @@ type RefuseFunc func(connection net.Conn, reason string)
 
 // LimitListener returns a listener that accepts the connections of socket which
 // are within the limits, and passes the others to refuse.
-func (g *Gate) LimitListener(socket net.Listener, refuse RefuseFunc) net.Listener {
-	return &limitedListener{socket, g, refuse, make(chan struct{}, maxConcurrentRefusals),
-		ratelimit.New[struct{}](g.clock, maxRefusalsPerSecond, time.Second)}
+func (g *Gate) LimitListener(socket net.Listener, service network.Service, refuse RefuseFunc) net.Listener {
+	return &limitedListener{socket, g, service, refuse, make(chan struct{}, maxConcurrentRefusals),
+		ratelimit.New[struct{}](g.clock, refusalBurst, refusalPeriod)}
 }
 
 type limitedListener struct {
 	net.Listener
 	gate        *Gate
+	service     network.Service
 	refuse      RefuseFunc
 	refusals    chan struct{}
 	refusalRate *ratelimit.Limiter[struct{}]
@@ -55,16 +57,24 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		}
 		l.gate.refusedConnections.Add(1)
 		if !l.refusalRate.Allow(struct{}{}, 1) {
-			socket.Close()
+			l.dropConnection(socket)
 			continue
 		}
 		select {
 		case l.refusals <- struct{}{}:
 			go l.refuseConnection(socket, reason)
 		default:
-			socket.Close()
+			l.dropConnection(socket)
 		}
 	}
+}
+
+// dropConnection does not block, because a new connection has room for the alert.
+func (l *limitedListener) dropConnection(socket net.Conn) {
+	if l.service.HasImplicitTLS() {
+		network.SendOverloadAlert(socket)
+	}
+	socket.Close()
 }
 
 func (l *limitedListener) refuseConnection(connection net.Conn, reason string) {

@@ -19,6 +19,8 @@ const establishedAge = 24 * time.Hour
 // origin is where a request comes from.
 type origin struct {
 	client budget.Owner
+	// source is client, except in an exempt network, where it is the same for all connections of an address.
+	source budget.Owner
 	// isLimited is false for an exempt or unknown client.
 	isLimited bool
 	// connection is nil unless LimitListener accepted it.
@@ -38,11 +40,11 @@ func getOrigin(ctx context.Context) *origin {
 // proxy, as a client of its own.
 func (g *Gate) identifyClient(remoteAddress string) origin {
 	parsed, err := netip.ParseAddrPort(remoteAddress)
-	ip := parsed.Addr().Unmap().WithZone("")
+	ip, source := parsed.Addr().Unmap().WithZone(""), budget.IdentifyClient(remoteAddress)
 	if err != nil || slices.ContainsFunc(g.limits.Load().ExemptNetworks, func(exempt netip.Prefix) bool { return exempt.Contains(ip) }) {
-		return origin{client: budget.Owner{Class: budget.Stranger, Name: remoteAddress}}
+		return origin{client: budget.Owner{Class: budget.Stranger, Name: remoteAddress}, source: source}
 	}
-	return origin{client: budget.IdentifyClient(remoteAddress), isLimited: true}
+	return origin{client: source, source: source, isLimited: true}
 }
 
 // ChargeConnection returns a context whose work is charged to the client of stream.
@@ -75,6 +77,13 @@ func (g *Gate) ChargeAccount(ctx context.Context, holder account.Account) contex
 		g.connections.transfer(from.connection, owner)
 	}
 	return chargeOwner(ctx, owner)
+}
+
+// ChargeLink charges stream to the relay at domain, which has authenticated itself on it.
+func (g *Gate) ChargeLink(stream net.Conn, domain string) {
+	if accepted := findConnection(stream); accepted != nil {
+		g.connections.transfer(accepted, budget.IdentifyPeer(domain))
+	}
 }
 
 func chargeOwner(ctx context.Context, owner budget.Owner) context.Context {

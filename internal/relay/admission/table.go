@@ -9,18 +9,28 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/relay/ratelimit"
 )
 
 const (
 	groupTreeDegree = 16
 	// maxIdleConnections bounds the HTTP connections that wait for another request.
 	maxIdleConnections = 4096
+	// A user with several devices has up to maxUserConnections. An owner with no more loses none for
+	// the sake of fairness, and a client with more takes no turn in the reserve.
+	maxUserConnections = 8
+	// reserveTurnInterval follows the end of a client's turn, and bounds the handshakes of those that retry.
+	reserveTurnInterval = 2 * time.Minute
 )
 
 // connectionTable shares the limit on connections max-min fairly. When it is full,
 // a new connection replaces an idle HTTP connection, or else the oldest one of the
 // owner that has most, unless its own client has nearly as many.
+//
+// If more clients want a connection than fit, those that have one keep it, and the others
+// take turns in the reserve, which is the last tenth of the table.
 type connectionTable struct {
 	mutex  sync.Mutex
 	limit  int
@@ -33,6 +43,10 @@ type connectionTable struct {
 	sequence     uint64
 	// idle has the connections whose closing costs a client only a handshake, oldest first.
 	idle list.List
+	// reserve has the newest connections, as many as exceed getRegularLimit, oldest first.
+	reserve list.List
+	// reserveTurns has the sources whose connections were replaced in the reserve.
+	reserveTurns *ratelimit.Limiter[budget.Owner]
 	// busyCount counts the connections that have logged in and are not idle. Others are cheap to flood with.
 	busyCount int
 	// accountPeaks has the greatest numbers of established accounts that were connected at once.
@@ -59,8 +73,8 @@ func compareRanks(first, second groupRank) int {
 	return cmp.Or(cmp.Compare(second.count, first.count), cmp.Compare(first.sequence, second.sequence))
 }
 
-func (t *connectionTable) initialize(onOverload func()) {
-	t.onOverload = onOverload
+func (t *connectionTable) initialize(timeSource *clock.Clock, onOverload func()) {
+	t.onOverload, t.reserveTurns = onOverload, ratelimit.New[budget.Owner](timeSource, 1, reserveTurnInterval)
 	t.groups, t.clientCounts = map[budget.Owner]*connectionGroup{}, map[budget.Owner]int{}
 	for class := range t.ranked {
 		t.ranked[class] = btreemap.New[groupRank, *connectionGroup](groupTreeDegree, compareRanks)
@@ -71,6 +85,27 @@ func (t *connectionTable) setLimit(limit int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.limit = limit
+	t.trimReserve()
+}
+
+func (t *connectionTable) getRegularLimit() int { return t.limit - t.limit/connectionReserveDivisor }
+
+func (t *connectionTable) countConnections() int {
+	return t.counts[budget.Stranger] + t.counts[budget.Peer] + t.counts[budget.Established]
+}
+
+// trimReserve makes the oldest connections of the reserve regular ones, as far as there is room.
+func (t *connectionTable) trimReserve() {
+	for t.reserve.Len() > max(t.countConnections()-t.getRegularLimit(), 0) {
+		t.unlinkReserve(t.reserve.Front().Value.(*connection))
+	}
+}
+
+func (t *connectionTable) unlinkReserve(changed *connection) {
+	if changed.reserveElement != nil {
+		t.reserve.Remove(changed.reserveElement)
+		changed.reserveElement = nil
+	}
 }
 
 // measureUse returns busyCount, and the peak of connected established accounts
@@ -95,7 +130,7 @@ func (t *connectionTable) recordAccountPeak() {
 func (t *connectionTable) getCount() int {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.counts[budget.Stranger] + t.counts[budget.Established]
+	return t.countConnections()
 }
 
 // add returns the reason for a refusal, or else "" and perhaps a connection that
@@ -107,35 +142,50 @@ func (t *connectionTable) add(added *connection, clientLimit int) (evicted *conn
 	if added.origin.isLimited && t.clientCounts[client] >= clientLimit {
 		return nil, fmt.Sprintf("your IP address is at its limit of %d connections; try again later", clientLimit)
 	}
-	if t.counts[budget.Stranger]+t.counts[budget.Established] >= t.limit {
+	mustWait := t.countConnections() >= t.getRegularLimit() && t.reserveTurns.GetDelay(added.origin.source, 1) > 0
+	if t.countConnections() >= t.limit || mustWait {
 		if t.idle.Len() == 0 {
 			t.onOverload()
 		}
-		if evicted = t.selectEvicted(client); evicted == nil {
+		if evicted = t.selectEvicted(client, mustWait); evicted == nil {
 			return nil, fmt.Sprintf("the relay is at its limit of %d connections; try again later", t.limit)
 		}
 		t.removeLocked(evicted)
 	}
 	t.clientCounts[client]++
 	t.link(added, client)
+	added.reserveElement = t.reserve.PushBack(added)
+	t.trimReserve()
 	return evicted, ""
 }
 
-// selectEvicted lets a client without connections replace any stranger while
-// strangers have over half of the limit. However many addresses they use, an
-// established account can then still connect and log in.
-func (t *connectionTable) selectEvicted(client budget.Owner) *connection {
+// selectEvicted returns nil if client has to be refused. mustWait means that it has had its turn in the reserve.
+func (t *connectionTable) selectEvicted(client budget.Owner, mustWait bool) *connection {
 	if oldest := t.idle.Front(); oldest != nil {
 		return oldest.Value.(*connection)
 	}
 	ownCount := t.clientCounts[client]
-	for class, ranked := range t.ranked {
-		rank, largest, found := ranked.Min()
-		if found && (rank.count > ownCount+1 || ownCount == 0 && budget.Class(class) == budget.Stranger && t.counts[class] > t.limit/2) {
+	for _, ranked := range t.ranked {
+		if rank, largest, found := ranked.Min(); found && rank.count > max(ownCount+1, maxUserConnections) {
 			return largest.connections.Front().Value.(*connection)
 		}
 	}
-	return nil
+	if mustWait || ownCount > maxUserConnections || t.reserve.Len() == 0 {
+		return nil
+	}
+	// However many addresses or domains a flood uses, it keeps nobody who is more trusted out of the regular part.
+	oldest := t.reserve.Front().Value.(*connection)
+	for class := budget.Stranger; class < budget.Established; class++ {
+		if _, largest, found := t.ranked[class].Min(); found {
+			other := largest.connections.Front().Value.(*connection)
+			lacksLogin := class == budget.Stranger && !other.isLoggedIn && oldest.isLoggedIn
+			if other.reserveElement == nil && (lacksLogin || oldest.group.owner.Class > class && t.counts[class] > t.limit/2) {
+				return other
+			}
+		}
+	}
+	t.reserveTurns.Allow(oldest.origin.source, 1)
+	return oldest
 }
 
 // setIdle returns a connection that the caller must close, or nil.
@@ -164,6 +214,7 @@ func (t *connectionTable) recordLogin(changed *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	changed.isLoggedIn = true
+	changed.isGated.Store(true)
 	t.updateBusyCount(changed)
 }
 
@@ -184,6 +235,10 @@ func (t *connectionTable) transfer(moved *connection, owner budget.Owner) {
 		t.unlink(moved)
 		t.link(moved, owner)
 	}
+	// A link serves many users, so it takes no turns while links could fill only half of the reserve.
+	if owner.Class == budget.Peer && t.counts[budget.Peer] <= (t.limit-t.getRegularLimit())/2 {
+		t.unlinkReserve(moved)
+	}
 }
 
 // remove does nothing for a connection that is not in the table.
@@ -198,6 +253,8 @@ func (t *connectionTable) remove(removed *connection) {
 func (t *connectionTable) removeLocked(removed *connection) {
 	t.unlink(removed)
 	t.unlinkIdle(removed)
+	t.unlinkReserve(removed)
+	t.trimReserve()
 	t.updateBusyCount(removed)
 	client := removed.origin.client
 	if t.clientCounts[client]--; t.clientCounts[client] == 0 {

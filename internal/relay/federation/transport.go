@@ -213,7 +213,7 @@ func (t *Transport) discoverProtocol(ctx context.Context, current *route, reques
 		case err == nil || errors.Is(err, errNativeRefusal) || len(trial.results) > 0:
 			current.protocol = protocolNative
 			return reply, trial == request, err
-		case errors.Is(err, peer.ErrOverloaded):
+		case errors.Is(err, network.ErrOverloaded):
 			return queue.Reply{}, false, err
 		case errors.Is(err, errUnsupported):
 			// After its upgrade, mail without IDs would be sent again.

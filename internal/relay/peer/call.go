@@ -173,7 +173,7 @@ func (s *Service) probeServer(ctx context.Context, host string, stream *tls.Conn
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusTooManyRequests {
-		return fmt.Errorf("connect to %s: %w", host, ErrOverloaded)
+		return fmt.Errorf("connect to %s: %w", host, network.ErrOverloaded)
 	}
 	var refusal api.Error
 	isVostok := json.NewDecoder(response.Body).Decode(&refusal) == nil && refusal.Code == api.CodeInvalidRequest

@@ -33,9 +33,6 @@ const (
 	recordBytes = 16 << 10
 )
 
-// ErrOverloaded means that a relay is at its limit of connections.
-var ErrOverloaded = errors.New("the server has too many connections")
-
 var (
 	errClosed     = errors.New("link is closed")
 	errExpired    = errors.New("link is idle, or its certificate has expired")

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -150,6 +151,8 @@ type Options struct {
 	// TLSConfig is the relay's server configuration, with Domain's certificate.
 	TLSConfig *tls.Config
 	Logger    *slog.Logger
+	// ChargeLink, unless nil, gets each accepted link whose domain is proved.
+	ChargeLink func(stream net.Conn, domain string)
 	// UsesP256 selects P-256 instead of SecP256r1MLKEM768 for the links that this relay
 	// opens, which saves 0.4 ms of CPU on each. It is off because a quantum computer
 	// could then read recorded envelopes. Turn it on only if handshakes saturate the
@@ -249,6 +252,9 @@ func (s *Service) ServeLink(stream *tls.Conn) {
 	state := stream.ConnectionState()
 	accepted := s.newLink(stream, claimedDomain, state.PeerCertificates[0].NotAfter)
 	accepted.authenticationErr = s.authenticate(claimedDomain, state.PeerCertificates)
+	if accepted.authenticationErr == nil && s.options.ChargeLink != nil {
+		s.options.ChargeLink(stream, claimedDomain)
+	}
 	accepted.needsAddressCheck.Store(true)
 	// The other relay attributes requests to the name that it asked for.
 	s.addLink(accepted, s.accepted, acceptsRequests && accepted.authenticationErr == nil && state.ServerName == s.options.Domain)

@@ -291,7 +291,7 @@ func TestServerWithoutTheProtocolIsProbedOnAConnectionThatHTTPReuses(t *testing.
 	requireNoError(t, response.Body.Close())
 	f.requireConnectionCount(1)
 	f.foreignStatus.Store(http.StatusTooManyRequests)
-	if _, err := f.services[first].Call(t.Context(), foreign, KindRecords, nil); !errors.Is(err, ErrOverloaded) {
+	if _, err := f.services[first].Call(t.Context(), foreign, KindRecords, nil); !errors.Is(err, network.ErrOverloaded) {
 		t.Errorf("request returned %v, expected ErrOverloaded", err)
 	}
 }

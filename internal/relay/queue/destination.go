@@ -23,6 +23,7 @@ const (
 type destination struct {
 	domain  string
 	streams [StreamCount]stream
+	pacer   pacer
 
 	// isConnected is true if the latest attempt got a result, which it can during an outage; see
 	// markDownWithResults. hasAnswered is true if a server has answered any.

@@ -53,6 +53,8 @@ type remote struct {
 	isDead, isSilent, losesReplies, lacksMarks, isUnknown bool
 	isForeign                                             bool
 	batchCount, probeCount                                int
+	// replyDelay is added to the round trip.
+	replyDelay time.Duration
 }
 
 // fixture is a Queue on a store in memory, in virtual time. It is the queue's Transport,
@@ -190,7 +192,9 @@ func (f *fixture) Deliver(ctx context.Context, batch Batch) (reply Reply, err er
 			return Reply{}, err
 		}
 	}
-	time.Sleep(time.Millisecond)
+	delay := time.Millisecond
+	f.useRemote(batch.Domain, func(r *remote) { delay += r.replyDelay })
+	time.Sleep(delay)
 	var isSilent bool
 	f.useRemote(batch.Domain, func(r *remote) {
 		if isSilent = r.isSilent; len(batch.Messages) == 0 {

@@ -134,6 +134,7 @@ func (q *Queue) endAttempt(s *stream, hasFailed bool, now time.Time) {
 		s.needsProbe = true
 		s.failureCount++
 	}
+	s.grantTurns()
 	if d.wasReportedClosed && d.downAt.IsZero() && !d.hasBacklog(now) {
 		d.wasReportedClosed = false
 		for _, notify := range q.watchers.forRecoveries {

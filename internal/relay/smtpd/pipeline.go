@@ -95,6 +95,14 @@ func (s *session) writeReadyReplies() {
 // drainPipeline waits for all messages, and writes all replies.
 func (s *session) drainPipeline() { s.writeReplies(0) }
 
+// flushReplies precedes a wait, so that the client sees progress. A direct session has no replies.
+func (s *session) flushReplies() {
+	if len(s.pipeline.replies) > 0 {
+		s.writeReplies(maxQueuedReplies)
+		s.conn.Flush()
+	}
+}
+
 // writeReplies writes each message's reply with those before it, and waits for
 // messages until at most maxRemaining replies are left.
 func (s *session) writeReplies(maxRemaining int) {

@@ -156,6 +156,7 @@ func (submissionPolicy) prepareMessage(s *session, received *wire.Message) (stor
 		message = removeRecipients(message, func(recipient address.Address) bool { return recipient == postmaster })
 	}
 	message, refusals := splitMalformed(message)
+	s.Queue.WaitForTurn(s.ctx, s.login, message, s.flushReplies)
 	terms := queue.Terms{Owner: s.login, Origin: queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}}
 	return func(tx *store.Tx) (*reply, error) {
 		err := s.Accounts.CheckAccess(tx, terms.Owner)

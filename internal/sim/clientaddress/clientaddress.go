@@ -26,6 +26,8 @@ const (
 	// prefixTimeout outlasts a partition that holds the first segment back.
 	prefixTimeout    = time.Hour
 	acceptRetryDelay = 50 * time.Millisecond
+	// maxPendingConnections are accepted ahead of the relay, which does not count their descriptors yet.
+	maxPendingConnections = 256
 )
 
 // Derive returns the address with an index, in the benchmarking range 198.18.0.0/15
@@ -91,7 +93,7 @@ func (l *listener) Close() error {
 }
 
 func (l *listener) acceptConnections() {
-	for {
+	for slots := make(chan struct{}, maxPendingConnections); ; {
 		accepted, err := l.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
@@ -99,7 +101,14 @@ func (l *listener) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
+		select {
+		case slots <- struct{}{}:
+		case <-l.ctx.Done():
+			accepted.Close()
+			return
+		}
 		go func() {
+			defer func() { <-slots }()
 			if connection, err := readPrefix(accepted.(*net.TCPConn)); err == nil {
 				select {
 				case l.connections <- connection:
