@@ -83,3 +83,8 @@ never saw the copy. Its rule for that case takes the addresses that the upload m
 
 It deferred a forward for 28 minutes and answered `absent` meanwhile, so the sender's 10 minutes had passed before the drain's next retry. It now answers `disk_full`, which restarts them for an update.
 `mailbox_full` would not do: that also stands for the chat quota, under which updates still arrive.
+
+## Two first holders without a lease
+
+A holder that reached no record relay counted as unusable, so the device uploaded to a second relay, and both were due together. Only the advisory claim, which the first could not read,
+and its report separated them. A partition of 30 or 36 s at the release caused a repeat. The second relay is now a standby, which waits 4.5 minutes and queries first.

@@ -154,6 +154,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 			if step.IsStandby && !a.State.HasLease() {
 				step.Missing, step.IsOptional = step.Missing.Subtract(step.Missing.Subtract(assessment.listFlaggedTags())), true
 			}
+			step.IsStandby = step.IsStandby || !a.State.HasLease() && e.hasCutOffHolder(answers, answer.Mailbox, timers)
 			if slices.ContainsFunc(assessment.successors, step.Missing.Contains) {
 				step.Redirects = assessment.buildRedirects(step.Missing)
 				if step.IfStored = new(api.UploadCounts); status != nil {
@@ -330,6 +331,16 @@ func (e *Evidence) selectHolders(a *Account, answers []Answer, timers Timers, no
 		return []Mailbox{others[0].Mailbox}
 	}
 	return holders
+}
+
+// hasCutOffHolder reports whether another relay than that of mailbox is a first holder that reaches no record
+// relay, and is not overdue. Without a lease it may still deliver, and only a standby asks before it sends.
+func (e *Evidence) hasCutOffHolder(answers []Answer, mailbox Mailbox, timers Timers) bool {
+	return slices.ContainsFunc(answers, func(answer Answer) bool {
+		status := answer.findUpload(e.Version)
+		return answer.IsCutOff && answer.Mailbox.Address != mailbox.Address && status != nil && !status.IsStandby &&
+			len(status.Held) > 0 && time.Duration(status.OverdueBy) < timers.FailoverGrace
+	})
 }
 
 // isWaitingForHolder reports whether a holder that does not answer may still deliver.
