@@ -94,7 +94,7 @@ type Service struct {
 	routes       *keytable.Cache[route] // by local part
 	loadedTx     *store.Tx
 	loadedStates map[address.Address]*state
-	idleBatch    *sliceBatch
+	idleBatches  *sliceBatches
 }
 
 // New returns the service, and registers it for the new mail of

@@ -50,17 +50,18 @@ type sliceBatch struct {
 	deliveryIDs []api.DeliveryID
 	// updateEnds has the length of keyPackets after each message.
 	updateEnds []int
-	// branchedIndexes has, in ascending order, the messages that a drain with several targets forwards.
-	branchedIndexes []int
-	targets         []address.Address
-	updates         []envelope.Envelope
+	targets    []address.Address
+	updates    []envelope.Envelope
 }
 
-// noteTargetCount is for a slice of the current message.
-func (b *sliceBatch) noteTargetCount(targetCount int) {
+// sliceBatches keeps the forwards of drains with several targets apart, because only those need a deduplication key.
+type sliceBatches struct{ single, branched sliceBatch }
+
+func (b *sliceBatches) selectBatch(targetCount int) *sliceBatch {
 	if targetCount > 1 {
-		b.branchedIndexes = append(b.branchedIndexes, len(b.updateEnds))
+		return &b.branched
 	}
+	return &b.single
 }
 
 func addForward[Text ~string | ~[]byte](b *sliceBatch, target Text, keyPacket []byte, id api.DeliveryID) {
@@ -70,7 +71,7 @@ func addForward[Text ~string | ~[]byte](b *sliceBatch, target Text, keyPacket []
 
 // buildUpdates returns an envelope for each of messages that has forwards. All their
 // addresses share one string.
-func (b *sliceBatch) buildUpdates(messages []mailbox.Drained) []envelope.Envelope {
+func (b *sliceBatch) buildUpdates(messages []mailbox.Drained, isBranched bool) []envelope.Envelope {
 	packed, start := address.Address(b.packedTargets), 0
 	for _, end := range b.targetEnds {
 		b.targets, start = append(b.targets, packed[start:end]), end
@@ -78,7 +79,6 @@ func (b *sliceBatch) buildUpdates(messages []mailbox.Drained) []envelope.Envelop
 	start = 0
 	for index, end := range b.updateEnds {
 		if end > start {
-			_, isBranched := slices.BinarySearch(b.branchedIndexes, index)
 			update := prepareSlices(messages[index].Envelope, isBranched)
 			update.Recipients, update.KeyPackets = b.targets[start:end:end], b.keyPackets[start:end:end]
 			if update.DeliveryIDs != nil {
@@ -90,27 +90,31 @@ func (b *sliceBatch) buildUpdates(messages []mailbox.Drained) []envelope.Envelop
 	return b.updates
 }
 
-func (b *sliceBatch) reset() *sliceBatch {
+func (b *sliceBatch) reset() {
 	clear(b.keyPackets)
 	clear(b.targets)
 	clear(b.updates)
-	*b = sliceBatch{b.packedTargets[:0], b.targetEnds[:0], b.keyPackets[:0], b.deliveryIDs[:0], b.updateEnds[:0], b.branchedIndexes[:0], b.targets[:0], b.updates[:0]}
-	return b
+	*b = sliceBatch{b.packedTargets[:0], b.targetEnds[:0], b.keyPackets[:0], b.deliveryIDs[:0], b.updateEnds[:0], b.targets[:0], b.updates[:0]}
 }
 
 // ForwardNewMail implements mailbox.Forwarder. The slices of all draining recipients
 // are forwarded together, so each new relay gets a payload once.
 func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) (err error) {
-	batch := s.idleBatch
-	if s.idleBatch = nil; batch == nil { // The queue may start a delivery within this one.
-		batch = &sliceBatch{}
+	batches := s.idleBatches
+	if s.idleBatches = nil; batches == nil { // The queue may start a delivery within this one.
+		batches = &sliceBatches{}
 	}
-	defer func() { s.idleBatch = batch.reset() }()
+	single, branched := &batches.single, &batches.branched
+	defer func() {
+		single.reset()
+		branched.reset()
+		s.idleBatches = batches
+	}()
 	for messageIndex := range messages {
 		message := &messages[messageIndex]
 		for index, owner := range message.Recipients {
 			if message.KeyPackets != nil {
-				err = s.forwardNewSlice(tx, batch, owner, message.UIDs[index], message.KeyPackets[index], message.GetDeliveryID(index))
+				err = s.forwardNewSlice(tx, batches, owner, message.UIDs[index], message.KeyPackets[index], message.GetDeliveryID(index))
 			} else {
 				err = s.forwardNewMessage(tx, message.Envelope, owner, message.UIDs[index], message.GetDeliveryID(index))
 			}
@@ -118,9 +122,10 @@ func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) (err 
 				return err
 			}
 		}
-		batch.updateEnds = append(batch.updateEnds, len(batch.keyPackets))
+		single.updateEnds, branched.updateEnds = append(single.updateEnds, len(single.keyPackets)), append(branched.updateEnds, len(branched.keyPackets))
 	}
-	for _, update := range batch.buildUpdates(messages) {
+	single.updates = append(single.buildUpdates(messages, false), branched.buildUpdates(messages, true)...)
+	for _, update := range single.updates {
 		if err := s.appendForward(tx, update, queue.Terms{Origin: sliceOrigin}); err != nil {
 			return err
 		}
@@ -128,7 +133,7 @@ func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) (err 
 	return nil
 }
 
-func (s *Service) forwardNewSlice(tx *store.Tx, batch *sliceBatch, owner address.Address, uid uint32, keyPacket []byte, id api.DeliveryID) error {
+func (s *Service) forwardNewSlice(tx *store.Tx, batches *sliceBatches, owner address.Address, uid uint32, keyPacket []byte, id api.DeliveryID) error {
 	known, err := s.loadRoute(tx, owner)
 	if err != nil {
 		return err
@@ -137,8 +142,7 @@ func (s *Service) forwardNewSlice(tx *store.Tx, batch *sliceBatch, owner address
 		id = api.DeliveryID{}
 	}
 	if known.targetCount > 0 && s.admitCopies(owner, int(known.targetCount)-1) {
-		batch.noteTargetCount(int(known.targetCount))
-		packed := known.packedTargets[:]
+		batch, packed := batches.selectBatch(int(known.targetCount)), known.packedTargets[:]
 		for range known.targetCount {
 			addForward(batch, packed[1:1+packed[0]], keyPacket, id)
 			packed = packed[1+packed[0]:]
@@ -150,9 +154,8 @@ func (s *Service) forwardNewSlice(tx *store.Tx, batch *sliceBatch, owner address
 		return err
 	}
 	direct, isChanged := s.selectDirectTargets(tx, current, uid, known.targetCount == 0 && s.admitCopies(owner, len(current.targets)-1))
-	batch.noteTargetCount(len(current.targets))
 	for _, entry := range direct {
-		addForward(batch, entry.address, keyPacket, id)
+		addForward(batches.selectBatch(len(current.targets)), entry.address, keyPacket, id)
 	}
 	if !isChanged {
 		return nil
