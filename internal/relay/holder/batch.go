@@ -90,9 +90,11 @@ type task struct {
 	// hasSettled means that the next round waits for nothing. The queue signals no end of an
 	// attempt that has had only local recipients.
 	hasSettled bool
-	operations []api.RecordOperation
-	next       wait
-	err        error
+	// unverifiedDomains get nothing under this lease, because a query could not rule out a repeat.
+	unverifiedDomains []string
+	operations        []api.RecordOperation
+	next              wait
+	err               error
 }
 
 func (t *task) needsPublication() bool {
@@ -251,7 +253,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 	if err != nil {
 		return err
 	}
-	if t.upload, t.row, t.published = u, row, u.publishedSequence; u.hasNewer || u.hasLegacyGroups() {
+	if t.upload, t.row, t.published = u, row, max(u.publishedSequence, t.entry.publishedSequence.Load()); u.hasNewer || u.hasLegacyGroups() {
 		uploads, err := listUploads(reader, u.owner, u.version+1, s.readIndexes(reader))
 		if err != nil {
 			return err
@@ -268,6 +270,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 	if t.isDirty, err = s.refreshUpload(reader, u, t.known, now); err != nil || now.Before(u.getDueTime()) {
 		return err
 	}
+	t.isSole, t.memory.isUncontested = t.entry.isSole.Load(), t.memory.isUncontested && !u.hasUnqueryable
 	// Beyond maxExceptions, the addresses to poll are unknown.
 	if t.entry.shouldRetry.Swap(false) || len(u.exceptions) == maxExceptions && len(u.listDeferred()) > 0 {
 		t.isDirty = u.shortenBackoff() || t.isDirty

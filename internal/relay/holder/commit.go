@@ -23,6 +23,8 @@ const (
 	concurrentCommits = 256
 	// maxLoadedBytes bounds the blobs that the transactions of all batches have.
 	maxLoadedBytes = 16 << 20
+	// commitDelay is the real time in which the transactions of a batch gather. The first would otherwise commit alone.
+	commitDelay = 10 * time.Millisecond
 )
 
 // commitTasks stores the outcome of each task in a transaction of its own, so that
@@ -31,14 +33,7 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 	destinations := s.newDestinationCache()
 	var commits errgroup.Group
 	commits.SetLimit(concurrentCommits)
-	for index, t := range tasks {
-		t.isOpen, t.hasLongOutage, tasks[index] = destinations.isOpen, destinations.hasLongOutage, nil
-		if t.err == nil && !t.isDirty && !t.outcome.maySend && !t.outcome.isReported && !t.hasLearned && !t.hasNewWaits {
-			if t.next = t.computeWait(s.clock.Now()); !t.next.isFinished() {
-				s.finishTask(ctx, t)
-				continue
-			}
-		}
+	startCommit := func(t *task) {
 		commits.Go(func() error {
 			if stack.Grow(); t.err == nil {
 				t.err = s.commitTask(ctx, t, destinations.canQueue)
@@ -47,21 +42,39 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 			return nil
 		})
 	}
+	var querying []*task
+	for index, t := range tasks {
+		t.isOpen, t.hasLongOutage, tasks[index] = destinations.isOpen, destinations.hasLongOutage, nil
+		if t.err == nil && !t.isDirty && !t.outcome.maySend && !t.outcome.isReported && !t.hasLearned && !t.hasNewWaits {
+			if t.next = t.computeWait(s.clock.Now()); !t.next.isFinished() {
+				s.finishTask(ctx, t)
+				continue
+			}
+		}
+		if t.err == nil && t.outcome.maySend && s.mayRepeatAny(t, s.clock.Now()) {
+			querying = append(querying, t)
+		} else {
+			startCommit(t)
+		}
+	}
+	for len(querying) > 0 {
+		var check precheck
+		for ; len(querying) > 0 && len(check.queries) < api.MaxDeliveryIDs*3/4; querying = querying[1:] {
+			s.addQueries(ctx, &check, querying[0], destinations.canQueue, s.clock.Now())
+		}
+		s.runPrecheck(ctx, check)
+		for _, t := range check.tasks {
+			startCommit(t)
+		}
+	}
 	_ = commits.Wait()
 }
 
 func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) error {
 	var ready []group
 	now := s.clock.Now()
-	if t.outcome.maySend && s.mayRepeatAny(t, now) {
-		// Half of the lease remains for the batches.
-		queryCtx, cancel := context.WithTimeout(ctx, s.clock.ToRealDuration(t.leaseEnd.Sub(now)/2))
-		stored, unverifiedDomains := s.findStoredRecipients(queryCtx, t, canQueue, now)
-		cancel()
-		if t.known.delivered = t.known.delivered.Union(stored); len(unverifiedDomains) > 0 {
-			// The queue may not know of that outage yet. The wait for the confirmation restarts.
-			canQueue, t.isOpen, t.memory.readyRoundCount = canQueue.excludeDomains(unverifiedDomains), t.isOpen.excludeDomains(unverifiedDomains), 0
-		}
+	if len(t.unverifiedDomains) > 0 {
+		canQueue, t.isOpen = canQueue.excludeDomains(t.unverifiedDomains), t.isOpen.excludeDomains(t.unverifiedDomains)
 	}
 	if t.upload.applyEvidence(t.known, now); t.outcome.maySend {
 		ready = slices.DeleteFunc(slices.Clone(t.upload.groups), func(entry group) bool {
@@ -75,7 +88,7 @@ func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) 
 			recipientCount += ready[count].recipientCount
 		}
 		if err := s.useBlobs(ctx, ready[:count], func(blobs map[store.BlobID][]byte) error {
-			return s.options.Store.Update(store.WithOwner(ctx, t.entry.chargedTo), func(tx *store.Tx) error { return s.commitPart(tx, t, blobs, canQueue) })
+			return s.options.Store.UpdateWithin(store.WithOwner(ctx, t.entry.chargedTo), commitDelay, func(tx *store.Tx) error { return s.commitPart(tx, t, blobs, canQueue) })
 		}); err != nil {
 			return err
 		}
@@ -140,7 +153,7 @@ func (s *Service) commitPart(tx *store.Tx, t *task, blobs map[store.BlobID][]byt
 		if err != nil {
 			return err
 		}
-		u.waits = t.upload.waits
+		u.waits, t.memory.isUncontested = t.upload.waits, false
 	}
 	if t.outcome.isReported && t.outcome.reported.Includes(u.delivered) {
 		u.needsReport = false

@@ -13,7 +13,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log/slog"
 	"slices"
 	"time"
@@ -92,15 +91,12 @@ type Service struct {
 	scheduler *scheduler
 	// blobMemory bounds the blobs that are on their way to the queue.
 	blobMemory *semaphore.Weighted
-	// phase separates the releases of different relays, so that their receivers see no peak.
-	phase time.Duration
 }
 
 // New returns the holder in options.Store.
 func New(ctx context.Context, options Options) (*Service, error) {
-	s := &Service{options: options, clock: options.ExpiryClock, timers: newTimers(options.Clock), scheduler: newScheduler(), blobMemory: semaphore.NewWeighted(maxLoadedBytes)}
+	s := &Service{options: options, clock: options.ExpiryClock, timers: newTimers(options.Clock), scheduler: newScheduler(options.Domain), blobMemory: semaphore.NewWeighted(maxLoadedBytes)}
 	s.expiry = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableExpiry, s.expireUpload)
-	s.phase = time.Duration(crc32.ChecksumIEEE([]byte(options.Domain))%uint32(RoundInterval/batchInterval)) * batchInterval
 	options.Queue.WatchAll(func(owner address.Address, _ queue.Ticket) { s.scheduler.wakeSending(owner, s.clock.Now()) })
 	options.Queue.WatchRecoveries(func(domain string) { s.scheduler.wakeBlocked(domain, s.clock.Now()) })
 	now := s.clock.Now()
@@ -112,11 +108,11 @@ func New(ctx context.Context, options Options) (*Service, error) {
 			if row.isOnWallClock {
 				row.dueAt = row.dueAt.Add(s.getClockOffset())
 			}
-			runAt := row.dueAt
+			var runAt time.Time
 			if row.publishedSequence == 0 || row.isOnWallClock {
 				runAt = now
 			}
-			s.scheduler.add(id, store.Owner("account:"+id.owner), row.dueAt, runAt)
+			s.scheduler.add(id, store.Owner("account:"+id.owner), row.dueAt, runAt, now)
 			return true, errors.Join(keyErr, rowErr)
 		})
 	})
@@ -179,7 +175,7 @@ func (s *Service) PutWith(ctx context.Context, owner address.Address, request ap
 		if err := s.mergeUpload(tx, stored, request, content, groups); err != nil {
 			return err
 		}
-		s.activateUpload(tx, stored, request, store.GetOwner(ctx))
+		s.activateUpload(tx, stored, request, store.GetOwner(ctx), !found)
 		for index, u := range uploads {
 			if hasNewer := index < len(uploads)-1; u == stored || u.hasNewer != hasNewer {
 				u.hasNewer = hasNewer
@@ -279,25 +275,31 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 // Publish writes the release record of a stored upload at once, unless the device has.
 // Call it before the reply, after which the device may go offline and rely on older
 // versions being superseded. The upload's rounds repeat the write until it is confirmed.
-func (s *Service) Publish(ctx context.Context, request api.Upload) {
+func (s *Service) Publish(ctx context.Context, owner address.Address, request api.Upload) {
 	var operations []api.RecordOperation
 	for _, domain := range request.ListRecordRelays() {
 		if !request.IsPublished {
 			operations = append(operations, api.RecordOperation{Relay: domain, Key: request.ReleaseKey, Write: &request.Release})
 		}
 	}
-	s.options.Records.ExchangeBatch(ctx, operations)
+	confirmed := slices.DeleteFunc(s.options.Records.ExchangeBatch(ctx, operations), func(result api.RecordResult) bool { return result.Error != nil })
+	if len(confirmed) >= majority {
+		s.scheduler.notePublication(identifier{owner, request.Version}, request.Release.Sequence)
+	}
 }
 
 // activateUpload schedules the next round of u. A published upload needs none before it is due.
-func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, chargedTo store.Owner) {
-	id, dueAt := u.identifier, u.getDueTime()
-	runAt := s.scheduler.alignRelease(dueAt, s.clock.Now(), s.phase)
+func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, chargedTo store.Owner, isNew bool) {
+	id, dueAt, now := u.identifier, u.getDueTime(), s.clock.Now()
+	var runAt time.Time
 	if u.publishedSequence = request.Release.Sequence; u.usesRecords() && !request.IsPublished {
-		u.publishedSequence, runAt = 0, clock.Earliest(dueAt, roundUp(s.clock.Now().Add(batchInterval), batchInterval))
+		u.publishedSequence, runAt = 0, clock.Earliest(dueAt, roundUp(now.Add(batchInterval), batchInterval))
 	}
 	saveActiveRow(tx, u)
-	tx.OnCommit(func() { s.scheduler.add(id, chargedTo, dueAt, runAt) })
+	tx.OnCommit(func() {
+		added := s.scheduler.add(id, chargedTo, dueAt, runAt, now)
+		added.isSole.Store(request.IsSole && (isNew || added.isSole.Load()))
+	})
 }
 
 // evictUpload deletes the oldest finished upload other than kept if the account has too many.

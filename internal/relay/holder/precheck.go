@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/relay/counter"
@@ -20,7 +21,8 @@ var foundCount = counter.New("release_found", "Updates that a holder did not sen
 func (s *Service) mayRepeat(t *task, target destination, now time.Time) bool {
 	u := t.upload
 	lateness, minOutage := now.Sub(u.holdEnd), t.timers.forcedRelease-2*t.timers.round
-	if u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && lateness >= StandbyDelay ||
+	// A sole holder leaves no report, so any trace of an earlier holder counts.
+	if t.memory.followsHolder || len(u.adopted) > 0 || t.memory.busyRoundCount > 0 || u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && lateness >= StandbyDelay ||
 		!target.retryAt.IsZero() || t.hasUnconfirmedRecipient(target) {
 		return true
 	} else if lateness < minOutage {
@@ -39,38 +41,73 @@ func (s *Service) mayRepeatAny(t *task, now time.Time) bool {
 	return false
 }
 
-// findStoredRecipients asks the destinations about the recipients that canQueue admits and mayRepeat selects, and returns the
-// delivery tags of those that they have. Any other answer, or none, leaves a recipient to be sent, except in
-// unverifiedDomains: those are down, and may have stored another holder's unconfirmed batch.
-func (s *Service) findStoredRecipients(ctx context.Context, t *task, canQueue isOpenFunc, now time.Time) (_ release.TagSet, unverifiedDomains []string) {
-	u, stored := t.upload, []release.Tag(nil)
-	for _, entry := range u.groups {
+// precheck is the queries of the tasks that may repeat an update. They share their requests to each relay.
+type precheck struct {
+	tasks   []*task
+	queries []api.DeliveryQuery
+	// sources has an element for each of queries.
+	sources []querySource
+}
+
+type querySource struct {
+	task *task
+	tag  release.Tag
+}
+
+// addQueries adds the recipients of t that canQueue admits and mayRepeat selects.
+func (s *Service) addQueries(ctx context.Context, check *precheck, t *task, canQueue isOpenFunc, now time.Time) {
+	check.tasks = append(check.tasks, t)
+	for _, entry := range t.upload.groups {
 		entry.destinations = slices.DeleteFunc(slices.Clone(entry.destinations), func(target destination) bool {
 			return !s.mayRepeat(t, target, now) || !target.isReady(canQueue, now)
 		})
-		if len(entry.destinations) == 0 || ctx.Err() != nil {
+		if len(entry.destinations) == 0 {
 			continue
 		}
-		var request api.DeliveryRequest
-		var tags []release.Tag
 		_ = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error { // The commit reports a blob that cannot be read.
 			held, err := loadHeldGroup(reader, entry)
 			for _, each := range held.Recipients {
 				if !each.ID.IsZero() {
-					request.Queries, tags = append(request.Queries, api.DeliveryQuery{Address: each.Address, IDs: []api.DeliveryID{each.ID}}), append(tags, each.GetDeliveryTag())
+					check.queries = append(check.queries, api.DeliveryQuery{Address: each.Address, IDs: []api.DeliveryID{each.ID}})
+					check.sources = append(check.sources, querySource{t, each.GetDeliveryTag()})
 				}
 			}
 			return err
 		})
-		report, _ := s.options.QueryDeliveries(ctx, u.owner, request)
-		for index, answers := range report.Answers {
-			if status := answers[0].Status; status == api.DeliveryStored || status == api.DeliveryFetched {
-				stored = append(stored, tags[index])
-			} else if answers[0].Cause == api.CauseDomainDown && t.memory.unconfirmed.Contains(tags[index]) {
-				unverifiedDomains = append(unverifiedDomains, request.Queries[index].Address.Domain())
+	}
+}
+
+// runPrecheck adds the recipients that their destinations have to the evidence of their tasks. Any other answer
+// leaves a recipient to be sent, except in a task's unverifiedDomains. Those are down and may have stored another
+// holder's unconfirmed batch, or have not answered, which excludes them from maxUnconfirmedRounds leases.
+func (s *Service) runPrecheck(ctx context.Context, check precheck) {
+	// Half of the lease remains for the batches.
+	ctx, cancel := context.WithTimeout(ctx, s.clock.ToRealDuration(check.tasks[0].leaseEnd.Sub(s.clock.Now())/2))
+	defer cancel()
+	stored, isBusy, sources := map[*task][]release.Tag{}, map[*task]bool{}, check.sources
+	for queries := range slices.Chunk(check.queries, api.MaxDeliveryIDs) {
+		report, _ := s.options.QueryDeliveries(ctx, address.UpdateSender(s.options.Domain), api.DeliveryRequest{Queries: queries})
+		for index, query := range queries {
+			answer, t, tag := api.DeliveryAnswer{Status: api.DeliveryRetryAfter}, sources[index].task, sources[index].tag
+			if index < len(report.Answers) && ctx.Err() == nil {
+				answer = report.Answers[index][0]
+			}
+			switch {
+			case answer.Status == api.DeliveryStored || answer.Status == api.DeliveryFetched:
+				stored[t] = append(stored[t], tag)
+			case answer.Cause == api.CauseDomainDown && t.memory.unconfirmed.Contains(tag):
+				// The queue may not know of that outage yet. The wait for the confirmation restarts.
+				t.memory.readyRoundCount, t.unverifiedDomains = 0, append(t.unverifiedDomains, query.Address.Domain())
+			case (answer.Status == api.DeliveryRetryAfter || answer.Cause == api.CauseDomainDown) && t.memory.busyRoundCount < maxUnconfirmedRounds:
+				isBusy[t], t.unverifiedDomains = true, append(t.unverifiedDomains, query.Address.Domain())
 			}
 		}
+		sources = sources[len(queries):]
 	}
-	foundCount.Add(len(stored))
-	return release.NewTagSet(stored), unverifiedDomains
+	for _, t := range check.tasks {
+		if foundCount.Add(len(stored[t])); isBusy[t] {
+			t.memory.busyRoundCount++
+		}
+		t.known.delivered, t.unverifiedDomains = t.known.delivered.Union(release.NewTagSet(stored[t])), slices.Compact(t.unverifiedDomains)
+	}
 }

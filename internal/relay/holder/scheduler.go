@@ -2,6 +2,7 @@ package holder
 
 import (
 	"container/heap"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"sync"
@@ -15,7 +16,9 @@ import (
 )
 
 const (
-	manyUploads = 3000
+	// A relay with manyUploads fills its batches without alignment. From severalUploads on, it
+	// aligns releases to StandbyDelay, the longest interval in which a holder precedes its standby.
+	severalUploads, manyUploads = 8, 3000
 	// minAlignedHold is below what the last change of a burst has left of the hold.
 	minAlignedHold = 3 * RoundInterval
 )
@@ -28,8 +31,8 @@ type entry struct {
 	// memory belongs to the batch that has taken the entry.
 	memory memory
 
-	// dueAt is the end of the hold, for the statistics.
-	dueAt time.Time
+	// dueAt is the end of the hold, and releaseAt the aligned time of the round that follows it.
+	dueAt, releaseAt time.Time
 	// runAt is zero if the entry waits for no time. While a batch has the entry, it
 	// is the time that a concurrent request has asked for.
 	runAt     time.Time
@@ -42,6 +45,10 @@ type entry struct {
 	// deferred has the addresses that are polled. shouldRetry is set if one of them may receive now.
 	deferred    []unique.Handle[address.Address]
 	shouldRetry atomic.Bool
+	// isSole means that every request for the upload had api.Upload.IsSole. publishedSequence is the
+	// release record that Publish has got confirmed. Without them, a round has more record operations.
+	isSole            atomic.Bool
+	publishedSequence atomic.Uint64
 }
 
 // scheduler orders the entries without a timer or a goroutine for any of them. An
@@ -49,6 +56,8 @@ type entry struct {
 type scheduler struct {
 	// changed has an element after the earliest time has moved forward.
 	changed chan struct{}
+	// phase separates the releases of different relays, so that their receivers see no peak.
+	phase time.Duration
 
 	mutex   sync.Mutex
 	entries map[identifier]*entry
@@ -60,20 +69,34 @@ type scheduler struct {
 	unqueuedCounts map[unique.Handle[string]]uint64
 }
 
-func newScheduler() *scheduler {
+func newScheduler(domain string) *scheduler {
 	return &scheduler{changed: make(chan struct{}, 1), entries: map[identifier]*entry{}, blocked: map[string]map[*entry]struct{}{}, sending: map[address.Address]*entry{},
-		unqueuedCounts: map[unique.Handle[string]]uint64{}}
+		unqueuedCounts: map[unique.Handle[string]]uint64{},
+		phase:          time.Duration(crc32.ChecksumIEEE([]byte(domain))%uint32(StandbyDelay/batchInterval)) * batchInterval}
 }
 
-// add makes the upload run at runAt or earlier.
-func (s *scheduler) add(id identifier, chargedTo store.Owner, dueAt, runAt time.Time) {
+// add makes the upload run at its release, and at runAt unless that is zero.
+func (s *scheduler) add(id identifier, chargedTo store.Owner, dueAt, runAt, now time.Time) *entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.entries[id] == nil {
 		s.entries[id] = &entry{identifier: id, chargedTo: chargedTo, heapIndex: -1}
 	}
-	s.entries[id].dueAt = dueAt
-	s.advanceEntry(s.entries[id], runAt)
+	added := s.entries[id]
+	if !added.dueAt.Equal(dueAt) {
+		added.dueAt, added.releaseAt = dueAt, s.alignRelease(dueAt, now)
+	}
+	s.advanceEntry(added, clock.Earliest(runAt, added.releaseAt))
+	return added
+}
+
+// notePublication does nothing for an upload without an entry.
+func (s *scheduler) notePublication(id identifier, sequence uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if found := s.entries[id]; found != nil {
+		found.publishedSequence.Store(max(sequence, found.publishedSequence.Load()))
+	}
 }
 
 // wake is add for an upload that may have no entry, and then needs none.
@@ -94,16 +117,17 @@ func (s *scheduler) wakeSending(owner address.Address, now time.Time) {
 	}
 }
 
-// alignRelease delays the end of a long hold to the next multiple of RoundInterval plus
-// phase, so that uploads share their requests to each relay. A relay with many uploads
-// fills its requests without that, and must not queue them all at once.
-func (s *scheduler) alignRelease(dueAt, now time.Time, phase time.Duration) time.Time {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if dueAt.Sub(now) < minAlignedHold || len(s.entries) >= manyUploads {
+// alignRelease delays the end of a long hold to the next multiple of an interval plus the
+// phase, so that uploads share their batches to each relay. It requires s.mutex.
+func (s *scheduler) alignRelease(dueAt, now time.Time) time.Time {
+	interval := RoundInterval
+	switch {
+	case dueAt.Sub(now) < minAlignedHold || len(s.entries) >= manyUploads:
 		return dueAt
+	case len(s.entries) >= severalUploads:
+		interval = StandbyDelay
 	}
-	return roundUp(dueAt.Add(-phase), RoundInterval).Add(phase)
+	return roundUp(dueAt.Add(-s.phase), interval).Add(s.phase)
 }
 
 // wakeBlocked makes the entries that wait for domain run soon.
@@ -195,6 +219,9 @@ func (s *scheduler) release(taken *entry, next wait) {
 			s.signalChange()
 		}
 		s.blocked[domain][taken] = struct{}{}
+	}
+	if next.until.Equal(taken.dueAt) { // An earlier round does not end the alignment.
+		next.until = taken.releaseAt
 	}
 	s.advanceEntry(taken, next.until)
 }

@@ -44,7 +44,7 @@ func (h UploadAPI) putUpload(request *http.Request, owner address.Address) (any,
 	})
 	if err == nil {
 		// A slow record relay must not keep other uploads waiting for the gate.
-		h.Holder.Publish(request.Context(), stored)
+		h.Holder.Publish(request.Context(), owner, stored)
 	}
 	return list, err
 }
