@@ -73,9 +73,6 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) error {
 	var ready []group
 	now := s.clock.Now()
-	if len(t.unverifiedDomains) > 0 {
-		canQueue, t.isOpen = canQueue.excludeDomains(t.unverifiedDomains), t.isOpen.excludeDomains(t.unverifiedDomains)
-	}
 	if t.upload.applyEvidence(t.known, now); t.outcome.maySend {
 		ready = slices.DeleteFunc(slices.Clone(t.upload.groups), func(entry group) bool {
 			return !slices.ContainsFunc(entry.destinations, func(target destination) bool { return target.isReady(canQueue, now) })
@@ -164,6 +161,7 @@ func (s *Service) commitPart(tx *store.Tx, t *task, blobs map[store.BlobID][]byt
 		}
 	}
 	if t.outcome.maySend {
+		u.postponeDomains(t.unverifiedDomains, now.Add(t.timers.round))
 		if err := s.sendReady(tx, u, t, blobs, canQueue, now); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -50,7 +51,9 @@ type fixture struct {
 	deliveryCount, batchCount int
 	// waitCauses has the local mailboxes that defer mail.
 	waitCauses map[address.Address]api.DeliveryCause
-	queryCount int
+	// queryStatus, unless empty, replaces api.DeliveryAbsent.
+	queryStatus            api.DeliveryStatus
+	queryCount, writeCount int
 }
 
 type recordLocation struct {
@@ -63,6 +66,7 @@ func newFixture(t testing.TB, directory string, options store.Options) *fixture 
 	var err error
 	f.store, err = store.Open(directory, options)
 	f.requireNoError(err)
+	f.requireNoError(f.store.BeginEpoch(t.Context()))
 	f.start()
 	t.Cleanup(func() {
 		f.stop()
@@ -109,6 +113,13 @@ func (f *fixture) setEpoch(epoch api.Epoch) {
 	f.epoch = epoch
 }
 
+// synchronize runs function while the relays of the fixture do nothing.
+func (f *fixture) synchronize(function func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	function()
+}
+
 func (f *fixture) countDeliveries() int {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -123,7 +134,7 @@ func (f *fixture) ExchangeBatch(_ context.Context, operations []api.RecordOperat
 		location := recordLocation{operation.Relay, operation.Key}
 		stored, found := f.records[location]
 		if write := operation.Write; write != nil && (operation.IfSequence == nil || *operation.IfSequence == stored.Sequence) {
-			f.records[location] = *write
+			f.records[location], f.writeCount = *write, f.writeCount+1
 			continue
 		} else if write != nil {
 			results[index].Error = api.Errorf(api.CodeConflict, "conflict")
@@ -179,7 +190,7 @@ func (f *fixture) queryDeliveries(_ context.Context, _ address.Address, request 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, query := range request.Queries {
-		answer := api.DeliveryAnswer{Status: api.DeliveryAbsent, Cause: f.waitCauses[query.Address]}
+		answer := api.DeliveryAnswer{Status: cmp.Or(f.queryStatus, api.DeliveryAbsent), Cause: f.waitCauses[query.Address]}
 		if f.queryCount++; answer.Cause != "" {
 			answer.Status = api.DeliveryWait
 		}

@@ -96,7 +96,7 @@ type destination struct {
 	domain string
 	// ticket is set while the outcome of an attempt is open.
 	ticket queue.Ticket
-	// retryAt is set after an attempt that left exceptions.
+	// retryAt is set after an attempt that left exceptions, or a query without an answer.
 	retryAt    time.Time
 	recipients []recipient
 }
@@ -359,8 +359,13 @@ func indexExceptions(results map[address.Address]envelope.Result) map[exceptionK
 // isOpenFunc reports whether a domain is neither down nor has a backlog.
 type isOpenFunc func(domain string) bool
 
-func (isOpen isOpenFunc) excludeDomains(domains []string) isOpenFunc {
-	return func(domain string) bool { return isOpen(domain) && !slices.Contains(domains, domain) }
+// postponeDomains keeps the recipients in domains from being ready before retryAt. They are then queried first.
+func (u *upload) postponeDomains(domains []string, retryAt time.Time) {
+	for target := range u.iterateDestinations {
+		if target.ticket.IsZero() && slices.Contains(domains, target.domain) {
+			target.retryAt = retryAt
+		}
+	}
 }
 
 // isReady reports whether a claim would let the holder send to the destination now.
