@@ -195,9 +195,9 @@ func (s *Service) PutWith(ctx context.Context, owner address.Address, request ap
 		crashpoint.Reach("relay.outbox.after-amend")
 	}
 	uploadCount.Add(1)
-	// An outage then shows in the status, and holds up no lease.
-	for _, prepared := range groups {
-		s.options.Queue.Probe(prepared.listDomains()...)
+	// An outage then shows in the status, and holds up no lease. After a shorter hold, the batches show it as soon.
+	for index := 0; index < len(groups) && time.Duration(request.Hold) >= RoundInterval; index++ {
+		s.options.Queue.Probe(groups[index].listDomains()...)
 	}
 	err = s.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
 		list, err = s.describeUploads(reader, uploads, false)
