@@ -79,7 +79,10 @@ func (b *sliceBatch) buildUpdates(messages []mailbox.Drained, isBranched bool) [
 	start = 0
 	for index, end := range b.updateEnds {
 		if end > start {
-			update := prepareSlices(messages[index].Envelope, isBranched)
+			update := prepareSlices(messages[index].Envelope, false)
+			if isBranched && !messages[index].IsForwarded {
+				update.DeduplicationKey = []byte(envelope.FirstForwardKey)
+			}
 			update.Recipients, update.KeyPackets = b.targets[start:end:end], b.keyPackets[start:end:end]
 			if update.DeliveryIDs != nil {
 				update.DeliveryIDs = b.deliveryIDs[start:end:end]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -25,6 +26,8 @@ type localQueue struct {
 	mailboxes      *mailbox.Service
 	handler        queue.ResultHandler
 	recipientCount int
+	// keys has the DeduplicationKey of the last forward to each address.
+	keys map[address.Address]string
 }
 
 func (q *localQueue) HandleResults(kind queue.Kind, handler queue.ResultHandler) {
@@ -41,6 +44,9 @@ func (q *localQueue) GetDestination(string) queue.Destination {
 
 func (q *localQueue) Append(tx *store.Tx, message envelope.Envelope, terms queue.Terms) (queue.Ticket, error) {
 	q.recipientCount += len(message.Recipients)
+	for _, recipient := range message.Recipients {
+		q.keys[recipient] = string(message.DeduplicationKey)
+	}
 	results, err := q.mailboxes.Deliver(tx, message)
 	for index := 0; err == nil && terms.Origin.Kind == queue.KindDrain && index < len(results); index++ {
 		err = q.handler(tx, terms.Origin.Reference, []queue.Outcome{{Recipient: message.Recipients[index], Result: results[index]}})
@@ -56,7 +62,7 @@ func runLocalDrains(t *testing.T, accountCount int, use func(*mailboxtest.Fixtur
 			owners = append(owners, address.Address(fmt.Sprintf("user%d@%s", index, mailboxtest.Domain)))
 		}
 		f := mailboxtest.New(t, mailbox.Limits{}, owners...)
-		local := &localQueue{mailboxes: f.Mailboxes}
+		local := &localQueue{mailboxes: f.Mailboxes, keys: map[address.Address]string{}}
 		drains := drain.New(drain.Options{
 			GetClosingDate: shutdown.GetClosingDate,
 			Store:          f.Store, Accounts: f.Accounts, Mailboxes: f.Mailboxes, Queue: local, Clock: f.Clock, Logger: slog.New(slog.DiscardHandler), Duration: day,
@@ -115,6 +121,32 @@ func TestForwardsGrowInProportionToTheMoves(t *testing.T) {
 		synctest.Wait()
 		if count := f.GetStatus(owners[moveCount]).MessageCount; count != messageCount || local.recipientCount > 5*moveCount*messageCount {
 			t.Errorf("the last mailbox has %d slices after %d forwards, expected %d after at most 5 per slice and move", count, local.recipientCount, messageCount)
+		}
+	})
+}
+
+func TestOnlyADrainWithSeveralTargetsGivesItsSlicesAKey(t *testing.T) {
+	runLocalDrains(t, 4, func(f *mailboxtest.Fixture, local *localQueue, owners []address.Address, startDrain func(int, ...address.Address)) {
+		startDrain(0, "only@far.test")
+		startDrain(1, "first@far.test", "second@far.test")
+		synctest.Wait()
+		update := newSlices("payload", owners[0], 2)
+		update.Recipients[1] = owners[1]
+		f.Deliver(update)
+		expected := map[address.Address]string{"only@far.test": "", "first@far.test": envelope.FirstForwardKey, "second@far.test": envelope.FirstForwardKey}
+		if !maps.Equal(local.keys, expected) {
+			t.Errorf("the forwards have the keys %q, expected %q", local.keys, expected)
+		}
+		// One target drains into the other, so its copy can come before or after the direct one.
+		for index, keys := range [][]string{{envelope.FirstForwardKey, "digest"}, {"digest", envelope.FirstForwardKey}} {
+			for _, key := range keys {
+				forward := newSlices("payload", owners[2+index], 1)
+				forward.IsForwarded, forward.DeduplicationKey = true, []byte(key)
+				f.Deliver(forward)
+			}
+			if count := f.GetStatus(owners[2+index]).MessageCount; count != 1 {
+				t.Errorf("the keys %q leave %d slices, expected 1", keys, count)
+			}
 		}
 	})
 }

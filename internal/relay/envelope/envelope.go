@@ -81,6 +81,10 @@ type Envelope struct {
 // It is never signed in the name of that author.
 const UnverifiedSource = "[unverified]"
 
+// FirstForwardKey is the DeduplicationKey of slices that a drain with several targets forwards on their arrival.
+// Any other copy has passed a further drain and has a key too, so the receiver need not search the mailbox for it.
+const FirstForwardKey = "\x01"
+
 // Original identifies a forward as it was before its author was replaced. It is not
 // authenticated, so it may only cause that forward to be dropped or refused.
 type Original struct {

@@ -400,7 +400,7 @@ func (d *delivery) checkSlice(current handle, index int, isRepeated bool) (envel
 		}
 		d.repeats[current.header] = append(earlier, index)
 	}
-	if d.entry.Size = message.GetSize() + int64(len(message.KeyPackets[index])); d.record.key == nil {
+	if d.entry.Size = message.GetSize() + int64(len(message.KeyPackets[index])); d.record.key == nil || string(message.DeduplicationKey) == envelope.FirstForwardKey {
 		return envelope.Result{}, nil
 	}
 	if isStored, err := d.containsSlice(current, message.KeyPackets[index]); err != nil || !isStored {
