@@ -467,11 +467,11 @@ func (r *round) shouldWithdraw(now time.Time) bool {
 	return hasClaim && (isOutranked || r.lacksMajority()) && !r.upload.isSending(r.hasLongOutage, now)
 }
 
-// mayOmitReport reports whether the claim can stay. No other holder waits for the report, and
+// mayOmitReport reports whether the claim of a finished upload can stay. No other holder waits for the report, and
 // whoever finds that claim can query each of the deliveries.
 func (r *round) mayOmitReport() bool {
 	u := r.upload
-	return r.isSole && r.memory.isUncontested && u.leaseCount == 1 && !u.lacksIDs && len(u.listOpenTickets()) == 0
+	return r.isSole && r.memory.isUncontested && u.leaseCount == 1 && !u.lacksIDs && !u.hasRecipients()
 }
 
 // planWrite decides whether to send, and returns the writes of the claim or of the report.
