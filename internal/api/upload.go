@@ -51,9 +51,6 @@ type Upload struct {
 	Hold Duration `json:"hold"`
 	// IsStandby makes it due a minute later.
 	IsStandby bool `json:"standby,omitempty"`
-	// IsSole means that the account has no other address and no recent version, so that no holder
-	// waits for this one's report.
-	IsSole bool `json:"sole,omitempty"`
 	// RecordRelays has two or three domains, or none for a release without a lease.
 	RecordRelays []string `json:"record_relays,omitempty"`
 	// AdvisoryRelays replaces RecordRelays if the account has too few for a lease. The holder

@@ -78,7 +78,6 @@ func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api
 		ReleaseKey: signer.Key(), ProgressSeed: progressSeed[:], EncryptionKey: encryptionKey[:], IfStored: step.IfStored, Redirects: step.Redirects,
 	}
 	versions := a.ListRecentVersions(c.GetTimers())
-	upload.IsSole = len(versions) == 1 && slices.Equal(a.State.ListAddresses(), []address.Address{step.Mailbox.Address})
 	versions[0].DueAt = cmp.Or(step.DueAt, versions[0].DueAt)
 	references := k.buildReferences(versions)
 	content := release.Release{Reference: references[0], Earlier: references[1:], Revision: step.Revision, Skip: step.Skip, Replaced: step.Replaced}

@@ -270,7 +270,6 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 	if t.isDirty, err = s.refreshUpload(reader, u, t.known, now); err != nil || now.Before(u.getDueTime()) {
 		return err
 	}
-	t.isSole, t.memory.isUncontested = t.entry.isSole.Load(), t.memory.isUncontested && !u.hasUnqueryable
 	// Beyond maxExceptions, the addresses to poll are unknown.
 	if t.entry.shouldRetry.Swap(false) || len(u.exceptions) == maxExceptions && len(u.listDeferred()) > 0 {
 		t.isDirty = u.shortenBackoff() || t.isDirty

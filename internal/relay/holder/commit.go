@@ -150,7 +150,7 @@ func (s *Service) commitPart(tx *store.Tx, t *task, blobs map[store.BlobID][]byt
 		if err != nil {
 			return err
 		}
-		u.waits, t.memory.isUncontested = t.upload.waits, false
+		u.waits = t.upload.waits
 	}
 	if t.outcome.isReported && t.outcome.reported.Includes(u.delivered) {
 		u.needsReport = false

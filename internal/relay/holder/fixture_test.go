@@ -52,8 +52,8 @@ type fixture struct {
 	// waitCauses has the local mailboxes that defer mail.
 	waitCauses map[address.Address]api.DeliveryCause
 	// queryStatus, unless empty, replaces api.DeliveryAbsent.
-	queryStatus            api.DeliveryStatus
-	queryCount, writeCount int
+	queryStatus                               api.DeliveryStatus
+	queryCount, queryRequestCount, writeCount int
 }
 
 type recordLocation struct {
@@ -189,6 +189,7 @@ func (m fixtureMailboxes) Deliver(_ *store.Tx, message envelope.Envelope) ([]env
 func (f *fixture) queryDeliveries(_ context.Context, _ address.Address, request api.DeliveryRequest) (report api.DeliveryReport, _ error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.queryRequestCount++
 	for _, query := range request.Queries {
 		answer := api.DeliveryAnswer{Status: cmp.Or(f.queryStatus, api.DeliveryAbsent), Cause: f.waitCauses[query.Address]}
 		if f.queryCount++; answer.Cause != "" {

@@ -175,7 +175,7 @@ func (s *Service) PutWith(ctx context.Context, owner address.Address, request ap
 		if err := s.mergeUpload(tx, stored, request, content, groups); err != nil {
 			return err
 		}
-		s.activateUpload(tx, stored, request, store.GetOwner(ctx), !found)
+		s.activateUpload(tx, stored, request, store.GetOwner(ctx))
 		for index, u := range uploads {
 			if hasNewer := index < len(uploads)-1; u == stored || u.hasNewer != hasNewer {
 				u.hasNewer = hasNewer
@@ -195,9 +195,9 @@ func (s *Service) PutWith(ctx context.Context, owner address.Address, request ap
 		crashpoint.Reach("relay.outbox.after-amend")
 	}
 	uploadCount.Add(1)
-	// An outage then shows in the status, and holds up no lease. After a shorter hold, the batches show it as soon.
-	for index := 0; index < len(groups) && time.Duration(request.Hold) >= RoundInterval; index++ {
-		s.options.Queue.Probe(groups[index].listDomains()...)
+	// An outage then shows in the status, and holds up no lease.
+	for _, prepared := range groups {
+		s.options.Queue.Probe(prepared.listDomains()...)
 	}
 	err = s.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
 		list, err = s.describeUploads(reader, uploads, false)
@@ -289,17 +289,14 @@ func (s *Service) Publish(ctx context.Context, owner address.Address, request ap
 }
 
 // activateUpload schedules the next round of u. A published upload needs none before it is due.
-func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, chargedTo store.Owner, isNew bool) {
+func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, chargedTo store.Owner) {
 	id, dueAt, now := u.identifier, u.getDueTime(), s.clock.Now()
 	var runAt time.Time
 	if u.publishedSequence = request.Release.Sequence; u.usesRecords() && !request.IsPublished {
 		u.publishedSequence, runAt = 0, clock.Earliest(dueAt, roundUp(now.Add(batchInterval), batchInterval))
 	}
 	saveActiveRow(tx, u)
-	tx.OnCommit(func() {
-		added := s.scheduler.add(id, chargedTo, dueAt, runAt, now)
-		added.isSole.Store(request.IsSole && (isNew || added.isSole.Load()))
-	})
+	tx.OnCommit(func() { s.scheduler.add(id, chargedTo, dueAt, runAt, now) })
 }
 
 // evictUpload deletes the oldest finished upload other than kept if the account has too many.

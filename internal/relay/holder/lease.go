@@ -38,11 +38,6 @@ type memory struct {
 	// path until the holder's next report.
 	quorum         []string
 	needsFullRound bool
-	// isUncontested means that the first lease has found no progress record and no newer version. A full
-	// round clears it, and so does a delivery without a receipt.
-	isUncontested bool
-	// followsHolder means that a progress record preceded the first lease. It can be this upload's own, from a lost history.
-	followsHolder bool
 	// busyRoundCount counts the leases that have left out a domain because it did not answer a query.
 	busyRoundCount int
 }
@@ -78,8 +73,6 @@ type round struct {
 	hasLongOutage func(domain string) bool
 	// epoch changes when the relay is restored.
 	epoch uint64
-	// isSole is api.Upload.IsSole.
-	isSole bool
 
 	known evidence
 	// hasLearned means that known has changed the upload.
@@ -187,9 +180,6 @@ func (r *round) selectQuorum() []string {
 
 // applyFastRound reports whether the round is finished. If not, it continues with planRead.
 func (r *round) applyFastRound(operations []api.RecordOperation, results []api.RecordResult, now time.Time) (isFinished bool) {
-	if r.outcome.isReported {
-		return true
-	}
 	if len(operations) >= majority && operations[majority-1].Write != nil {
 		r.applyRead(operations[majority:], results[majority:], now)
 		hasFailed := false
@@ -200,11 +190,10 @@ func (r *round) applyFastRound(operations []api.RecordOperation, results []api.R
 		r.upload.needsReport = r.upload.needsReport || r.lacksSuccessors
 		if len(r.memory.newer) == 0 && !hasFailed && !r.lacksSuccessors {
 			r.applyWrite(operations[:majority], results[:majority], now)
-			r.memory.isUncontested = r.memory.isUncontested || r.outcome.maySend && operations[0].Write.Sequence == 1
 			return true
 		}
 	}
-	r.answered, r.isClaiming, r.memory.needsFullRound, r.memory.isUncontested = nil, false, true, false
+	r.answered, r.isClaiming, r.memory.needsFullRound = nil, false, true
 	return false
 }
 
@@ -309,7 +298,6 @@ func (r *round) applyRelease(sealed *record.Record) bool {
 func (r *round) applyProgress(domain string, sealed *record.Record, now time.Time) (progress release.Progress, isValid bool) {
 	opened, isValid := r.openRecord(r.getProgressKey(), sealed)
 	if isValid {
-		r.memory.followsHolder = r.memory.followsHolder || sealed != nil && r.upload.leaseCount == 0
 		r.updateSeen(domain, opened.sealed.Sequence, opened.progress.Claimant, now)
 		r.known.delivered = r.known.delivered.Union(opened.progress.Delivered)
 		r.memory.unconfirmed = r.memory.unconfirmed.Union(opened.progress.Unconfirmed)
@@ -467,13 +455,6 @@ func (r *round) shouldWithdraw(now time.Time) bool {
 	return hasClaim && (isOutranked || r.lacksMajority()) && !r.upload.isSending(r.hasLongOutage, now)
 }
 
-// mayOmitReport reports whether the claim of a finished upload can stay. No other holder waits for the report, and
-// whoever finds that claim can query each of the deliveries.
-func (r *round) mayOmitReport() bool {
-	u := r.upload
-	return r.isSole && r.memory.isUncontested && u.leaseCount == 1 && !u.lacksIDs && !u.hasRecipients()
-}
-
 // planWrite decides whether to send, and returns the writes of the claim or of the report.
 func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 	state := r.memory
@@ -496,7 +477,7 @@ func (r *round) planWrite(now time.Time) ([]api.RecordOperation, error) {
 		r.written.Claimant = r.getNonce()
 	case !r.upload.needsReport:
 		return nil, nil
-	case r.reportCount >= majority || r.mayOmitReport():
+	case r.reportCount >= majority:
 		r.outcome.isReported, r.outcome.reported = true, r.upload.delivered
 		return nil, nil
 	}

@@ -56,9 +56,9 @@ type modelHolder struct {
 	operations []api.RecordOperation
 	results    []api.RecordResult
 	// recorded has the tags that two record relays showed when the round began.
-	recorded              release.TagSet
-	isLeaseForced, isSole bool
-	nextRoundAt           time.Time
+	recorded      release.TagSet
+	isLeaseForced bool
+	nextRoundAt   time.Time
 }
 
 func newModel(t *testing.T, seed uint64) *model {
@@ -136,7 +136,7 @@ func hasNoLongOutage(string) bool { return false }
 func (m *model) advanceHolder(h *modelHolder) {
 	if h.round == nil {
 		if !m.now.Before(h.nextRoundAt) && !m.now.Before(h.upload.getDueTime()) {
-			h.round = &round{upload: h.upload, memory: &h.memory, isSole: h.isSole, timers: modelTimers, isOpen: func(string) bool { return !m.isDestinationDown }, hasLongOutage: hasNoLongOutage}
+			h.round = &round{upload: h.upload, memory: &h.memory, timers: modelTimers, isOpen: func(string) bool { return !m.isDestinationDown }, hasLongOutage: hasNoLongOutage}
 			operations, err := h.round.planFastRound(m.now)
 			if h.step, h.operations, h.results, h.recorded = -1, operations, nil, m.listRecorded(h.upload); err != nil {
 				m.t.Fatal(err)
@@ -252,7 +252,7 @@ func TestHoldersKeepTheInvariantsAndFinish(t *testing.T) {
 	for seed := range uint64(150) {
 		m := newModel(t, seed)
 		for index := range 3 {
-			m.holders = append(m.holders, &modelHolder{upload: newModelUpload(t, 1+uint32(m.random.IntN(5)/3), uint64(2*index+2), m.now), isSole: seed%2 == 0})
+			m.holders = append(m.holders, &modelHolder{upload: newModelUpload(t, 1+uint32(m.random.IntN(5)/3), uint64(2*index+2), m.now)})
 		}
 		m.lossRate = []float64{0, 0.1, 0.3}[seed%3]
 		m.runSteps(800, true)

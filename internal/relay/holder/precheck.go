@@ -21,8 +21,7 @@ var foundCount = counter.New("release_found", "Updates that a holder did not sen
 func (s *Service) mayRepeat(t *task, target destination, now time.Time) bool {
 	u := t.upload
 	lateness, minOutage := now.Sub(u.holdEnd), t.timers.forcedRelease-2*t.timers.round
-	// A sole holder leaves no report, so any trace of an earlier holder counts.
-	if t.memory.followsHolder || len(u.adopted) > 0 || u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && lateness >= StandbyDelay ||
+	if u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && lateness >= StandbyDelay ||
 		!target.retryAt.IsZero() || t.hasUnconfirmedRecipient(target) {
 		return true
 	} else if lateness < minOutage {

@@ -45,9 +45,7 @@ type entry struct {
 	// deferred has the addresses that are polled. shouldRetry is set if one of them may receive now.
 	deferred    []unique.Handle[address.Address]
 	shouldRetry atomic.Bool
-	// isSole means that every request for the upload had api.Upload.IsSole. publishedSequence is the
-	// release record that Publish has got confirmed. Without them, a round has more record operations.
-	isSole            atomic.Bool
+	// publishedSequence is the release record that Publish has got confirmed, so that no round writes it again.
 	publishedSequence atomic.Uint64
 }
 
@@ -76,7 +74,7 @@ func newScheduler(domain string) *scheduler {
 }
 
 // add makes the upload run at its release, and at runAt unless that is zero.
-func (s *scheduler) add(id identifier, chargedTo store.Owner, dueAt, runAt, now time.Time) *entry {
+func (s *scheduler) add(id identifier, chargedTo store.Owner, dueAt, runAt, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.entries[id] == nil {
@@ -87,7 +85,6 @@ func (s *scheduler) add(id identifier, chargedTo store.Owner, dueAt, runAt, now 
 		added.dueAt, added.releaseAt = dueAt, s.alignRelease(dueAt, now)
 	}
 	s.advanceEntry(added, clock.Earliest(runAt, added.releaseAt))
-	return added
 }
 
 // notePublication does nothing for an upload without an entry.

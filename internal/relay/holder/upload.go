@@ -71,8 +71,6 @@ type upload struct {
 
 	// needsReport is set by a claim or an own delivery, until two record relays have a report.
 	needsReport bool
-	// hasUnqueryable is not stored. It means that applyProgress has seen a delivery without a receipt.
-	hasUnqueryable bool
 	// sentAt and leaseEnd describe the last time that the upload was appended to the queue.
 	sentAt, leaseEnd time.Time
 	waits            waitTimes
@@ -298,7 +296,6 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 		if progress == nil || slices.Contains(progress.Skipped, target.domain) {
 			continue
 		}
-		u.hasUnqueryable = u.hasUnqueryable || progress.Positions[target.domain].Epoch == 0
 		if exceptions == nil {
 			exceptions = indexExceptions(progress.Exceptions)
 			retryAt = now.Add(limits.computeRetryDelay(now.Sub(u.getIdleStart()), len(exceptions)*len(u.groups)))

@@ -1,0 +1,59 @@
+package holder
+
+import (
+	"testing"
+	"time"
+
+	"example.org/vostok/internal/api"
+)
+
+func TestStandbysShareTheirQueriesAndWaitForAnswersWithinALimit(t *testing.T) {
+	const uploadCount, recipientCount = 3, 100
+	for finalStatus, expectedCount := range map[api.DeliveryStatus]int{api.DeliveryStored: 0, api.DeliveryRetryAfter: uploadCount * recipientCount} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.synchronize(func() { f.queryStatus = api.DeliveryRetryAfter })
+			time.Sleep(time.Until(roundUp(time.Now(), batchInterval))) // The uploads are then due together.
+			for number := range uploadCount {
+				upload := f.buildUpload(number, recipientCount, time.Second)
+				upload.IsStandby = true
+				for index := range upload.Groups[0].Recipients {
+					upload.Groups[0].Recipients[index].ID = api.DeliveryID{byte(index + 1)}
+				}
+				_, err := f.holder.Put(t.Context(), formatOwner(number), upload)
+				f.requireNoError(err)
+			}
+			time.Sleep(StandbyDelay + RoundInterval/2)
+			f.synchronize(func() {
+				if f.queryStatus = finalStatus; f.queryRequestCount != 1 || f.queryCount != uploadCount*recipientCount || f.deliveryCount != 0 {
+					t.Errorf("%d requests with %d IDs, and %d deliveries, expected one with all IDs, and none", f.queryRequestCount, f.queryCount, f.deliveryCount)
+				}
+			})
+			time.Sleep(2 * maxUnconfirmedRounds * RoundInterval)
+			if count, stats := f.countDeliveries(), f.holder.GetStats(); count != expectedCount || stats != (Stats{}) {
+				t.Errorf("%s: %d deliveries and the uploads %+v, expected %d and none", finalStatus, count, stats, expectedCount)
+			}
+		})
+	}
+}
+
+// The uploads end within half a minute, so they span at most two alignments of either length.
+func TestPublicationIsNotRepeatedAndKeepsTheAlignment(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		const uploadCount = 12
+		for number := range uploadCount {
+			upload := f.buildUpload(number, 1, 3*time.Minute)
+			upload.IsPublished, upload.Groups[0].Recipients[0].Address = false, "user@"+closingRelay
+			_, err := f.holder.Put(t.Context(), formatOwner(number), upload)
+			f.requireNoError(err)
+			f.holder.Publish(t.Context(), formatOwner(number), upload)
+			time.Sleep(2 * time.Second)
+		}
+		time.Sleep(5 * time.Minute)
+		f.synchronize(func() {
+			// Each upload has three copies of its release record, a claim and a report.
+			if expectedCount := uploadCount * (3 + 2*majority); f.writeCount != expectedCount || f.deliveryCount != uploadCount || f.batchCount > 4 {
+				t.Errorf("%d record writes, and %d deliveries in %d batches, expected %d, %d and at most 4", f.writeCount, f.deliveryCount, f.batchCount, expectedCount, uploadCount)
+			}
+		})
+	})
+}
