@@ -58,6 +58,7 @@ func (o Options) applyDefaults(config Config) Options {
 	if o.Network == nil {
 		o.Network = network.Public(network.PublicOptions{AllowedPrivate: config.Outbound.PrivateNetworks, OwnHost: config.Domain})
 	}
+	o.Network = o.Network.WithOwnHistory()
 	o.Clock = cmp.Or(o.Clock, o.Network.Clock())
 	o.Logger = slog.New(interruptionFilter{cmp.Or(o.Logger, slog.New(slog.DiscardHandler)).Handler()})
 	return o
@@ -113,7 +114,7 @@ func Start(ctx context.Context, config Config, options Options) (*Server, error)
 	s.certificateReloads = make(chan struct{}, 1)
 	s.done, s.markDone = lifetime.Done(), cancel
 	for service, socket := range options.Listeners {
-		s.sockets[service] = listener.NewSwitch(socket)
+		s.sockets[service] = listener.NewSwitch(socket, service)
 	}
 	if err := s.start(ctx); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -206,7 +207,7 @@ func (s *Server) bindSockets() error {
 		if err != nil {
 			return fmt.Errorf("listen.%s: %w", service, err)
 		}
-		s.sockets[service] = listener.NewSwitch(socket)
+		s.sockets[service] = listener.NewSwitch(socket, service)
 	}
 	return s.bindSTARTTLSSocket()
 }

@@ -31,7 +31,7 @@ func (s *Server) bindSTARTTLSSocket() error {
 	}
 	switch socket, err := listener.Listen(listenAddress, service); {
 	case err == nil:
-		s.sockets[service] = listener.NewSwitch(socket)
+		s.sockets[service] = listener.NewSwitch(socket, service)
 	case configured != "":
 		return fmt.Errorf("listen.%s: %w", service, err)
 	default:

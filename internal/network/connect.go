@@ -72,9 +72,11 @@ func (a *attempt) isRedundant(openCount *atomic.Int32) bool {
 		return false
 	}
 	<-a.previous.finished
-	wasClosed := errors.Is(a.previous.err, io.EOF) || errors.Is(a.previous.err, syscall.ECONNRESET)
-	return !a.previous.hasConnected.Load() || !a.previous.requiresLeader && (!wasClosed || openCount.Load() == 0)
+	return !a.previous.hasConnected.Load() || !a.previous.requiresLeader && (!isClosed(a.previous.err) || openCount.Load() == 0)
 }
+
+// isClosed reports whether the other side has ended a connection.
+func isClosed(err error) bool { return errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) }
 
 // waitUntilFinished returns false after timeout.
 func (a *attempt) waitUntilFinished(ctx context.Context, timeout time.Duration) bool {

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"example.org/vostok/internal/hedge"
 )
 
 const (
@@ -51,7 +53,7 @@ type hang struct{ domain, hostPort string }
 // NewFailureDetector returns a stopped detector for connection, which leads to service or to the
 // HTTPS port of domain, or was opened by that relay. onHang must close it.
 func (n *Network) NewFailureDetector(domain string, service Service, connection net.Conn, onHang func()) *FailureDetector {
-	return &FailureDetector{network: n, domain: domain, service: service, remote: connection.RemoteAddr(), onHang: onHang, knownHang: n.lastHang.Load()}
+	return &FailureDetector{network: n, domain: domain, service: service, remote: connection.RemoteAddr(), onHang: onHang, knownHang: n.history.lastHang.Load()}
 }
 
 // Restart says that the node owes a reply, and has made progress until now.
@@ -67,7 +69,7 @@ func (d *FailureDetector) reset(delay time.Duration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	// A connection that was idle while another found its machine hung needs no probe of its own.
-	last := d.network.lastHang.Load()
+	last := d.network.history.lastHang.Load()
 	if last != d.knownHang && d.delay == 0 && delay > 0 && last.domain == d.domain && hasSameHost(last.hostPort, d.remote.String()) {
 		go d.onHang()
 	}
@@ -116,7 +118,7 @@ func (d *FailureDetector) checkNode() {
 	}
 	d.mutex.Unlock()
 	if isCurrent && isHung {
-		d.network.lastHang.Store(&hang{d.domain, d.remote.String()})
+		d.network.history.lastHang.Store(&hang{d.domain, d.remote.String()})
 		d.onHang()
 	}
 }
@@ -148,7 +150,7 @@ func (n *Network) isAnyHung(ctx context.Context, domain string, service Service,
 	defer cancel()
 	probes.Go(func() {
 		for _, suspect := range suspects {
-			if !n.isReacting(ctx, suspect) {
+			if !n.isNodeReacting(ctx, suspect) {
 				return
 			}
 		}
@@ -170,18 +172,31 @@ func (n *Network) isAnyHung(ctx context.Context, domain string, service Service,
 	}
 	// That answer may have waited for an election, so only a second one shows how fast the relay is.
 	start := time.Now()
-	return n.isReacting(ctx, healthy) && waitFor(ctx, time.Duration(len(suspects))*time.Since(start)+probeGrace)
+	return n.probeEndpoint(ctx, healthy) == nil && waitFor(ctx, time.Duration(len(suspects))*time.Since(start)+probeGrace)
 }
 
-// isReacting counts a refusal too: such a machine would have ended the stalled connection if it had to.
-func (n *Network) isReacting(ctx context.Context, endpoint Endpoint) bool {
+// isNodeReacting counts a refusal by endpoint too: such a machine would have ended the stalled connection if it
+// had to. It also probes the node's submission port, because a storm of connections delays only its own port.
+func (n *Network) isNodeReacting(ctx context.Context, endpoint Endpoint) bool {
+	ports := slices.Compact([]Endpoint{endpoint, n.resolver.changeService(endpoint, Submission)})
+	_, err := hedge.Do(ctx, fallbackDelay/2, ports, func(ctx context.Context, port Endpoint) (struct{}, error) {
+		err := n.probeEndpoint(ctx, port)
+		if port == endpoint && (isClosed(err) || errors.Is(err, syscall.ECONNREFUSED)) {
+			err = nil
+		}
+		return struct{}{}, err
+	})
+	return err == nil
+}
+
+func (n *Network) probeEndpoint(ctx context.Context, endpoint Endpoint) error {
 	socket, err := n.dialTCP(ctx, endpoint)
 	if err != nil {
-		return errors.Is(err, syscall.ECONNREFUSED)
+		return err
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	return sendProbe(socket) == nil || ctx.Err() == nil
+	return sendProbe(socket)
 }
 
 func sendProbe(socket net.Conn) error {

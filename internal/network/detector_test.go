@@ -76,6 +76,25 @@ func TestFailureDetectorTellsAHungNodeFromASlowRelay(t *testing.T) {
 	}
 }
 
+func TestNodeWithAFloodedPortIsNotHung(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relays := newDelayedRelay(t.Context(), new(atomic.Int32), 0, 0, 0)
+		relays.resolver.(staticResolver).nodes["relay.test"][0].SubmissionPort = 465
+		const flooded = "10.0.0.0:443"
+		dial := relays.dial
+		relays.dial = func(ctx context.Context, protocol, hostPort string) (net.Conn, error) {
+			if hostPort == flooded && !waitFor(ctx, time.Hour) {
+				return nil, ctx.Err()
+			}
+			return dial(ctx, protocol, hostPort)
+		}
+		detector := relays.NewFailureDetector("relay.test", HTTPS, addressedConnection{remote: flooded}, func() { t.Error("the node counts as hung") })
+		defer detector.Stop()
+		detector.Restart()
+		time.Sleep(30 * time.Second)
+	})
+}
+
 func TestProgressCancelsAProbeAndAHangEndsIdleConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		relays := newDelayedRelay(t.Context(), new(atomic.Int32), time.Hour, 0, 0)

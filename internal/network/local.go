@@ -9,7 +9,6 @@ import (
 	"net"
 	"strconv"
 	"strings"
-	"sync/atomic"
 
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/textfile"
@@ -49,7 +48,7 @@ func FromFile(file File) (*Network, error) {
 		dial:       new(net.Dialer).DialContext,
 		domains:    domains,
 		nodeRoutes: file.NodeRoutes,
-		lastHang:   new(atomic.Pointer[hang]),
+		history:    &history{},
 	}, nil
 }
 
@@ -70,14 +69,29 @@ func (r staticResolver) resolve(_ context.Context, domain string, service Servic
 	}
 	var endpoints []Endpoint
 	for _, index := range rand.Perm(len(nodes)) {
-		if port := nodes[index].Port(service); port != 0 {
-			endpoints = append(endpoints, Endpoint{net.JoinHostPort(nodes[index].Host, strconv.Itoa(port)), domain})
+		if nodes[index].Port(service) != 0 {
+			endpoints = append(endpoints, nodes[index].buildEndpoint(domain, service))
 		}
 	}
 	if endpoints == nil {
 		return nil, fmt.Errorf("the network file has no %s_port for it", service)
 	}
 	return endpoints, nil
+}
+
+func (n Node) buildEndpoint(domain string, service Service) Endpoint {
+	return Endpoint{net.JoinHostPort(n.Host, strconv.Itoa(n.Port(service))), domain}
+}
+
+func (r staticResolver) changeService(endpoint Endpoint, service Service) Endpoint {
+	for _, node := range r.nodes[endpoint.ServerName] {
+		for _, current := range Services() {
+			if node.buildEndpoint(endpoint.ServerName, current) == endpoint && node.Port(service) != 0 {
+				return node.buildEndpoint(endpoint.ServerName, service)
+			}
+		}
+	}
+	return endpoint
 }
 
 func (r staticResolver) lookupMailHosts(_ context.Context, domain string) ([]string, error) {

@@ -32,7 +32,7 @@ const (
 // the HTTPS port, which firewalls leave open. If both fail, the error is that of the own port, or ErrKeyChanged.
 func (n *Network) DialMail(ctx context.Context, domain string, service Service) (net.Conn, error) {
 	n = n.WithPinnedKeys()
-	var hasConnected, isOverloaded, isSelected atomic.Bool
+	var hasConnected, isSelected atomic.Bool
 	var ownPortErr error
 	ownPortDone := make(chan struct{})
 	dialOwnPort := func(ctx context.Context) (connection net.Conn, _ error) {
@@ -41,7 +41,6 @@ func (n *Network) DialMail(ctx context.Context, domain string, service Service) 
 			hasConnected.Store(true)
 			return socket
 		})
-		observed.onOverload = func() { isOverloaded.Store(true) }
 		if service == IMAP {
 			connection, ownPortErr = observed.DialForRequest(ctx, domain, service)
 		} else {
@@ -62,7 +61,7 @@ func (n *Network) DialMail(ctx context.Context, domain string, service Service) 
 		}
 		if err := ctx.Err(); err != nil {
 			return nil, err
-		} else if isOverloaded.Load() {
+		} else if _, isOverloaded := n.history.getOverloadDelay(relayPort{domain, service}); isOverloaded {
 			return nil, ErrOverloaded
 		}
 		return n.dialMailOverHTTPS(ctx, domain, service)

@@ -17,7 +17,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -74,6 +73,8 @@ type Endpoint struct {
 type resolver interface {
 	// resolve returns at least one endpoint, in order of preference.
 	resolve(ctx context.Context, domain string, service Service) ([]Endpoint, error)
+	// changeService returns the endpoint of service on the node of endpoint, which resolve has returned.
+	changeService(endpoint Endpoint, service Service) Endpoint
 	lookupTXT(ctx context.Context, name string) ([]string, error)
 	// lookupMailHosts returns at least one host, in order of preference.
 	lookupMailHosts(ctx context.Context, domain string) ([]string, error)
@@ -87,15 +88,13 @@ type Network struct {
 	dial       DialFunc
 	domains    []string
 	nodeRoutes map[string]string
-	// lastHang is shared with the copies of the Network, and holds nil at first.
-	lastHang *atomic.Pointer[hang]
+	// history is shared with the copies of the Network, except that of WithOwnHistory.
+	history *history
 
 	configureTLS      func(*tls.Config)
 	acceptsSelfSigned bool
 	acceptsPinnedKeys bool
 	pins              KeyPins
-	// onOverload, unless nil, is called before DialTLS waits for an overloaded relay.
-	onOverload func()
 	// isExcluded, unless nil, selects the endpoints to which no connection is made.
 	isExcluded func(Endpoint) bool
 }
@@ -239,19 +238,18 @@ func (n *Network) DialEndpoint(ctx context.Context, domain string, service Servi
 // For HTTPS it looks for the leader of a three-node relay, which spares a follower
 // the forwarding of every request. Any other node serves if that fails.
 //
-// After ErrOverloaded it tries once more, after overloadBackoff.
+// ErrOverloaded starts a backoff for the service. A dial waits for that if it is short, and otherwise
+// fails without a packet.
 func (n *Network) DialTLS(ctx context.Context, domain string, service Service) (net.Conn, error) {
-	connection, err := n.dialTLSOnce(ctx, domain, service)
-	if !errors.Is(err, ErrOverloaded) {
-		return connection, err
+	for port := (relayPort{domain, service}); ; {
+		if delay, _ := n.history.getOverloadDelay(port); delay > maxOverloadWait || delay > 0 && !waitFor(ctx, delay) {
+			return nil, fmt.Errorf("connect to %s (%s): %w", domain, service, ErrOverloaded)
+		}
+		connection, err := n.dialTLSOnce(ctx, domain, service)
+		if n.history.recordDial(port, err); !errors.Is(err, ErrOverloaded) {
+			return connection, err
+		}
 	}
-	if n.onOverload != nil {
-		n.onOverload()
-	}
-	if !waitFor(ctx, overloadBackoff.Delay(0)) {
-		return nil, err
-	}
-	return n.dialTLSOnce(ctx, domain, service)
 }
 
 func (n *Network) dialTLSOnce(ctx context.Context, domain string, service Service) (net.Conn, error) {

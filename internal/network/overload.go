@@ -4,17 +4,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"time"
-
-	"example.org/vostok/internal/clock"
 )
 
 // overloadAlert is access_denied (RFC 8446, section 6.2).
 const overloadAlert tls.AlertError = 49
-
-// overloadBackoff outlasts a burst, and ends before the timeout of a login. Each retry costs an overloaded
-// relay a refusal, so a dial makes only one, and leaves the others to its caller's backoff.
-var overloadBackoff = clock.Backoff{Initial: 4 * time.Second, Max: 4 * time.Second}
 
 // ErrOverloaded means that a relay lacks the connections or the processor time for another client. Its
 // other nodes and ports do too.

@@ -27,10 +27,20 @@ func TestOverloadAlertEndsTheSearchForOtherNodesAndPorts(t *testing.T) {
 			}()
 			return client, nil
 		})
+		requireOverload := func() {
+			if _, err := relays.DialMail(t.Context(), "relay.test", IMAP); !errors.Is(err, ErrOverloaded) {
+				t.Fatalf("the dial returned %v, expected ErrOverloaded", err)
+			}
+		}
 		start := time.Now()
-		_, err := relays.DialMail(t.Context(), "relay.test", IMAP)
-		if elapsed := time.Since(start); !errors.Is(err, ErrOverloaded) || dialCount.Load() != 2 || elapsed < 2*time.Second || elapsed > 5*time.Second {
-			t.Errorf("the dial returned %v after %d connections and %v, expected ErrOverloaded after 2 connections and 2 to 5 s", err, dialCount.Load(), elapsed)
+		if requireOverload(); dialCount.Load() != 2 || time.Since(start) > 5*time.Second {
+			t.Errorf("the dial took %d connections and %v, expected 2 and at most 5 s", dialCount.Load(), time.Since(start))
+		}
+		for ; time.Since(start) < 3*time.Minute; time.Sleep(time.Second) {
+			requireOverload()
+		}
+		if count := dialCount.Load(); count < 6 || count > 11 {
+			t.Errorf("a dial per second made %d connections in 3 minutes, expected 6 to 11", count)
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"example.org/vostok/internal/clock"
 )
@@ -43,7 +42,7 @@ func Public(options PublicOptions) *Network {
 	if options.DNS == nil {
 		options.DNS = net.DefaultResolver
 	}
-	return &Network{resolver: &dnsResolver{PublicOptions: options}, clock: clock.System(), dial: new(net.Dialer).DialContext, lastHang: new(atomic.Pointer[hang])}
+	return &Network{resolver: &dnsResolver{PublicOptions: options}, clock: clock.System(), dial: new(net.Dialer).DialContext, history: &history{}}
 }
 
 // dnsResolver ends each name with a dot. Otherwise a failed query would be followed by
@@ -104,6 +103,11 @@ func (r *dnsResolver) resolve(ctx context.Context, domain string, service Servic
 		return nil, errors.Join(append(failures, errors.New("no usable IP address"))...)
 	}
 	return endpoints[:min(len(endpoints), maxEndpointCount)], nil
+}
+
+func (*dnsResolver) changeService(endpoint Endpoint, service Service) Endpoint {
+	ip := netip.MustParseAddrPort(endpoint.HostPort).Addr()
+	return Endpoint{netip.AddrPortFrom(ip, uint16(service.StandardPort())).String(), endpoint.ServerName}
 }
 
 // interleaveFamilies alternates IPv4 and IPv6, starting with the family of the first

@@ -120,7 +120,7 @@ func (n *Network) addNode(directory, domain string, authority *testnet.Authority
 	bindPort := func(service network.Service) int {
 		socket, err := net.Listen("tcp", "127.0.0.1:0")
 		n.requireNoError(err)
-		added.sockets[service] = listener.NewSwitch(socket)
+		added.sockets[service] = listener.NewSwitch(socket, service)
 		return socket.Addr().(*net.TCPAddr).Port
 	}
 	file.Relays = append(file.Relays, network.Node{

@@ -129,7 +129,7 @@ func startSaturationRun(b *testing.B, maxConnections int) *saturationRun {
 func (r *saturationRun) newClient() *network.Network {
 	number := r.clientCount.Add(1)
 	source := &net.TCPAddr{IP: net.IPv4(127, byte(1+number>>16), byte(number>>8), byte(number))}
-	return r.relays.WithDialer((&net.Dialer{LocalAddr: source}).DialContext)
+	return r.relays.WithOwnHistory().WithDialer((&net.Dialer{LocalAddr: source}).DialContext)
 }
 
 // moveUser makes the requests that a mover's new relay gets, and does not retry.

@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/network"
 )
 
 // maxOverloadWait is how long one request waits for a relay that names a time to return.
@@ -20,10 +21,12 @@ func (c *Service) repeatWhileOverloaded(ctx context.Context, request func() erro
 	for waited := time.Duration(0); ; {
 		err := request()
 		refusal, isRefusal := errors.AsType[*api.Error](err)
-		if !isRefusal || refusal.RetryAfter == 0 {
+		delay := time.Second // The network has a backoff of its own.
+		if isRefusal && refusal.RetryAfter != 0 {
+			delay = max(time.Duration(refusal.RetryAfter), delay)
+		} else if !errors.Is(err, network.ErrOverloaded) {
 			return err
 		}
-		delay := max(time.Duration(refusal.RetryAfter), time.Second)
 		if waited += delay; waited > maxOverloadWait || c.Clock.Sleep(ctx, delay) != nil {
 			return err
 		}

@@ -70,7 +70,7 @@ func New(options types.Options) *Profile {
 		c.Network = network.Public(network.PublicOptions{})
 	}
 	c.keyPins = keyPins{profile: c, unstored: make(map[string]string)}
-	c.Network = c.Network.WithKeyPins(&c.keyPins)
+	c.Network = c.Network.WithKeyPins(&c.keyPins).WithOwnHistory()
 	if c.Clock == nil {
 		c.Clock = c.Network.Clock()
 	}

@@ -2,6 +2,11 @@
 
 package listener
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
+
+func hasPeerClosed(syscall.Conn) bool { return false }
 
 func setSocketOptions(net.Listener, bool) {}

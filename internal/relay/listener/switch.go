@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,6 +17,10 @@ import (
 // acceptRetryDelay is the pause after a failed Accept, which usually means that
 // the process has no free file descriptor.
 const acceptRetryDelay = 50 * time.Millisecond
+
+// acceptsPerYield connections are accepted per pass of the run queue. Even refusing them takes time,
+// so a storm would otherwise displace all other work. The kernel holds and then drops the excess.
+const acceptsPerYield = 8
 
 // Listen binds a public port. Its connections send no TCP keep-alives, whose default
 // would wake each idle phone every 15 s: every protocol has its own idle timeout.
@@ -31,9 +36,11 @@ func Listen(address string, service network.Service) (net.Listener, error) {
 // that was attached last. While none is open, it closes them. A Switch is safe
 // for concurrent use.
 type Switch struct {
-	socket   net.Listener
-	stopped  chan struct{}
-	isClosed atomic.Bool
+	socket net.Listener
+	// isEncrypted means that a client can achieve nothing without a reply to its first bytes.
+	isEncrypted bool
+	stopped     chan struct{}
+	isClosed    atomic.Bool
 
 	mutex    sync.Mutex
 	attached *attachment
@@ -41,8 +48,8 @@ type Switch struct {
 
 // NewSwitch takes ownership of socket. Connections wait in the socket's backlog
 // until the first Attach.
-func NewSwitch(socket net.Listener) *Switch {
-	return &Switch{socket: socket, stopped: make(chan struct{})}
+func NewSwitch(socket net.Listener, service network.Service) *Switch {
+	return &Switch{socket: socket, isEncrypted: service.HasImplicitTLS(), stopped: make(chan struct{})}
 }
 
 // Addr returns the address of the socket.
@@ -82,7 +89,8 @@ func (s *Switch) getAttached() *attachment {
 
 func (s *Switch) acceptConnections() {
 	defer close(s.stopped)
-	for maxSockets := computeMaxSockets(GetDescriptorLimit()); ; {
+	maxSockets := computeMaxSockets(GetDescriptorLimit())
+	for acceptedCount := 0; ; {
 		// Further clients wait in the socket's backlog, which takes no descriptor.
 		for openSocketCount.Load() >= maxSockets && !s.isClosed.Load() {
 			time.Sleep(acceptRetryDelay)
@@ -95,8 +103,14 @@ func (s *Switch) acceptConnections() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		if _, hasDescriptor := connection.(syscall.Conn); hasDescriptor {
+		if socket, hasDescriptor := connection.(syscall.Conn); hasDescriptor && s.isEncrypted && hasPeerClosed(socket) {
+			connection.Close() // The client has given up in the backlog.
+			continue
+		} else if hasDescriptor {
 			connection = countSocket(network.UseRawSystemCalls(connection))
+		}
+		if acceptedCount++; acceptedCount%acceptsPerYield == 0 {
+			runtime.Gosched()
 		}
 		current := s.getAttached()
 		select {

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net"
 	"testing"
+
+	"example.org/vostok/internal/network"
 )
 
 func TestConnectionsGoToLastOpenListener(t *testing.T) {
@@ -12,7 +14,7 @@ func TestConnectionsGoToLastOpenListener(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	sockets := NewSwitch(socket)
+	sockets := NewSwitch(socket, network.SMTP)
 	dialSocket := func() net.Conn {
 		connection, err := net.Dial("tcp", sockets.Addr().String())
 		if err != nil {

@@ -70,7 +70,7 @@ func requireNoError(t testing.TB, err error) {
 func bindSocket(t *testing.T) *listener.Switch {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
 	requireNoError(t, err)
-	result := listener.NewSwitch(socket)
+	result := listener.NewSwitch(socket, network.SMTP)
 	t.Cleanup(func() { requireNoError(t, result.Close()) })
 	return result
 }
