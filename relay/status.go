@@ -7,13 +7,12 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime/debug"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/buildinfo"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/shutdown"
@@ -142,7 +141,7 @@ func (s *Server) GetStatus(ctx context.Context) (Status, error) {
 
 // readNodeStatus sets the fields that describe this node and not the relay.
 func (s *Server) readNodeStatus(status *Status) {
-	status.Domain, status.Version, status.Operations = s.config.Domain, getVersion(), counter.GetAll()
+	status.Domain, status.Version, status.Operations = s.config.Domain, buildinfo.GetVersion(), counter.GetAll()
 	status.CertificateExpiresAt, status.CertificateProblem = s.getCertificateExpiry(), ""
 	if err := s.certificates.Check(); err != nil {
 		status.CertificateProblem = err.Error()
@@ -162,13 +161,6 @@ func (s *Server) readFreeDiskBytes() (uint64, error) {
 	usage, err := cmp.Or(s.options.FS, vfs.Default).GetDiskUsage(s.config.Directory)
 	return usage.AvailBytes, err
 }
-
-var getVersion = sync.OnceValue(func() string {
-	if build, found := debug.ReadBuildInfo(); found && build.Main.Version != "" {
-		return build.Main.Version
-	}
-	return "unknown"
-})
 
 // RecordBackup sets Status.LastBackupAt. Call it once the backup is stored safely.
 func RecordBackup(directory string) error {

@@ -7,11 +7,12 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"example.org/vostok/internal/buildinfo"
 )
 
 func main() {
@@ -74,6 +75,7 @@ func newRootCommand(app *application) *cobra.Command {
 		Example: `  vostok demo
   vostok init relay.example.org
   vostok move other.example.net --wait`,
+		Version:       buildinfo.GetVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -105,9 +107,6 @@ func newRootCommand(app *application) *cobra.Command {
 	root.InitDefaultHelpCmd()
 	if help, _, err := root.Find([]string{"help"}); err == nil {
 		help.Args = requireHelpTopic
-	}
-	if build, found := debug.ReadBuildInfo(); found {
-		root.Version = build.Main.Version
 	}
 	return root
 }

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/atomicfile"
+	"example.org/vostok/internal/buildinfo"
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/activity"
 	"example.org/vostok/internal/sim/history"
@@ -98,8 +99,8 @@ func ReadCommit() string {
 	if settings["vcs.modified"] == "true" {
 		return settings["vcs.revision"] + "+dirty"
 	}
-	// A program that was installed from a module has only its version.
-	return cmp.Or(settings["vcs.revision"], strings.TrimPrefix(build.Main.Version, "(devel)"), "unknown")
+	// A program that was installed from a module or a package has only its version.
+	return cmp.Or(settings["vcs.revision"], strings.TrimPrefix(buildinfo.GetVersion(), "(devel)"), "unknown")
 }
 
 // Usage is what the relays of a host consumed in the measured window.
