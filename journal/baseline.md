@@ -81,5 +81,5 @@ violations, on separate machines of one type.
 | Peak memory of the largest relay | 237 MiB | 367 MiB (367 to 369) | |
 
 The target of 25,000 is missed. It is above this scenario's
-[roofline](../docs/performance.md#roofline), of which the median reaches 39%;
+roofline, of which the median reaches 39%;
 [Links](links.md#what-is-left) says where the rest goes.

@@ -99,7 +99,7 @@ commits. In a profile of 244 s on a shared machine, TLS handshakes with relays a
 64 s, the commit loop and its log 55 s, the scheduler and the monitor thread 23 s, reading and
 writing frames 22 s, and garbage collection 11 s. No function of ours stands out.
 
-The [roofline](../docs/performance.md#roofline) is 23,000 deliveries per CPU-second, under the
+The roofline is 23,000 deliveries per CPU-second, under the
 target of 25,000, and half of it is the handshakes. Each has two signatures, four verifications
 and a key exchange, all in `crypto/tls`. Only fewer pairs would help, which means passing sealed
 batches through other relays. That makes relays depend on each other, for a cost that the real

@@ -8,7 +8,7 @@ import (
 	"example.org/vostok/internal/sim/history"
 )
 
-// The causes of an exempt second set or repeat. Each is a limit in docs/protocol.md.
+// The causes of an exempt second set or repeat. Each is a limit in docs/guarantees.md#budget.
 const (
 	// A holder lost its uploads or its record of deliveries.
 	causeHolderLostData = "holder_lost_data"

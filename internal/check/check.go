@@ -1,13 +1,3 @@
-// Package check judges the promises from the history of a simulated run, in
-// virtual time or on real processes. docs/checker.md states the rules.
-//
-// Each host gives a [Checker] the events of its own users, and the events that the
-// other hosts export to it. It judges everything that its users are owed, and
-// returns a [Summary] whose size does not depend on the size of the run.
-// [Summary.Merge] adds the summaries of all hosts in any order.
-//
-// The checker shares no logic with the product, and knows nothing of its protocol:
-// it restates the limits of the promises, and takes the population from a [Plan].
 package check
 
 import (

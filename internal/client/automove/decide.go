@@ -1,7 +1,3 @@
-// Package automove decides when a device replaces an address by itself, and with which relay.
-//
-// Start at [Decide], which does no I/O. Its inputs about relays come only from their HTTPS APIs, and it
-// selects only relays that an operator of the user has named, because a relay sees whom its users write to.
 package automove
 
 import (

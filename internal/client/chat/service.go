@@ -1,4 +1,3 @@
-// Package chat composes, stores and applies chat messages and groups.
 package chat
 
 import (

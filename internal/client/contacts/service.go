@@ -1,4 +1,3 @@
-// Package contacts manages contacts and merges their certificates.
 package contacts
 
 import (

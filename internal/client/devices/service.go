@@ -1,4 +1,3 @@
-// Package devices links and unlinks the devices of an account.
 package devices
 
 import (

@@ -1,5 +1,3 @@
-// Package engine connects the parts of a device, and runs them once (Sync) or
-// continuously (Run). The public package client is its facade.
 package engine
 
 import (

@@ -1,11 +1,3 @@
-// Package group holds the membership and name of a group chat, and their
-// encoding in the Chat-Group headers that Delta Chat uses.
-//
-// Every message carries its sender's whole view of the group. Each member's entry
-// and the name are last-writer-wins registers, a change is dated above the value that it
-// replaces, and removed members stay listed. Members therefore converge in any order of
-// arrival and under any clocks. Start at Group. The package does no I/O, and
-// the JSON encoding of a Group stays readable by later releases.
 package group
 
 import (

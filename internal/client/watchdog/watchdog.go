@@ -1,6 +1,3 @@
-// Package watchdog closes a connection whose peer owes a reply and makes no
-// progress. No timeout covers a whole transfer, so a slow link is no failure.
-// If another node of the relay answers meanwhile, it does not wait for the timeout.
 package watchdog
 
 import (

@@ -1,13 +1,3 @@
-// Package cert implements OpenPGP certificates that carry a signed relay list.
-//
-// An [Identity] is an account's secret; [Identity.Certify] signs a [RelayList]
-// into a [Certificate]. [Parse] verifies a certificate from any source, and
-// [Merge] is the only way in which a stored certificate changes.
-//
-// The relay list is the notation relays@chatmail.at in the direct key
-// signature, as in Delta Chat, and its version is that signature's creation
-// time. Verification never consults a clock, so two receivers with the same
-// input always store the same list.
 package cert
 
 import (

@@ -1,5 +1,3 @@
-// Package invitation reads and writes the invite links of Delta Chat's SecureJoin
-// protocol, which are also the content of its QR codes.
 package invitation
 
 import (

@@ -1,12 +1,3 @@
-// Package keyupdate builds the messages that announce a relay list.
-//
-// [SelectEligible] picks the recipients. [BuildChunks] encrypts one
-// [SessionKey] to each of their addresses, and [BuildPayloads] encrypts the
-// certificate under that key. The two are independent, so a later change
-// replaces the payloads alone. A relay calls [Assemble] to join any subset of a
-// chunk's key packets with the payload into a message that Delta Chat accepts.
-//
-// The package does no I/O; callers supply time and randomness.
 package keyupdate
 
 import (

@@ -1,8 +1,3 @@
-// Package notice writes and reads the mail in which a relay tells its users that
-// it is going to shut down.
-//
-// The mail is cleartext, because a relay has no key of most users. Only the relay
-// itself can put cleartext mail from [Sender] into one of its mailboxes.
 package notice
 
 import (

@@ -1,9 +1,3 @@
-// Package pgpmime reads and writes the encrypted mail format of chatmail:
-// PGP/MIME (RFC 3156) with protected headers and Autocrypt.
-//
-// Clients use [Encrypt] and [Decrypt]. Relays use [CheckEncrypted] and
-// [Envelope], which need no keys. The output passes the encryption filter of
-// stock chatmail relays, and Delta Chat reads it.
 package pgpmime
 
 import (

@@ -1,5 +1,3 @@
-// Package vcard reads and writes contacts as vCards with an OpenPGP key, in the
-// form that Delta Chat shares (RFC 6350) and that address books save (RFC 2426).
 package vcard
 
 import (

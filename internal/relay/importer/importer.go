@@ -1,7 +1,3 @@
-// Package importer takes over the accounts and the mail of a stock chatmail relay.
-//
-// [Run] is level-triggered: it compares each mailbox with what it has imported so far,
-// so the same call starts an import, resumes one, and copies the last changes.
 package importer
 
 import (

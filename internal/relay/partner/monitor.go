@@ -1,9 +1,3 @@
-// Package partner measures the outages of partner relays, so that a device which cannot
-// reach its relay can tell that relay's death from a failure of its own network.
-//
-// Start at [Monitor]. It observes the relays that this relay's operator has named, and
-// those whose operators have named this one. The latter enroll over a link, which
-// authenticates their domain, so nobody can direct the probes at another's host.
 package partner
 
 import (

@@ -1,7 +1,3 @@
-// Package shutdown keeps a relay's shutdown notice, and mails each change of it
-// to every active account exactly once: in cleartext, and also encrypted to the
-// accounts that have subscribed. It repeats the notice before the date. It is also the relay's postmaster, who follows
-// the relay lists of subscribers and starts their drains.
 package shutdown
 
 import (

@@ -1,10 +1,3 @@
-// Package witness tells a relay that its disk is an old copy, which the disk itself cannot show.
-//
-// The relay keeps a signed record with a generation on up to three other relays, its witnesses.
-// [Run] commits each generation to the store before it publishes it, so a witness has a greater
-// one only if the store is an old copy. [Check] looks for that before a one-node relay serves.
-// A witness can withhold the record or replay an earlier one, and neither stops the relay.
-// [Copies] keeps on the witnesses what a restore must not lose, and no device repeats.
 package witness
 
 import (

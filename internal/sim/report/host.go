@@ -1,10 +1,3 @@
-// Package report turns the results of the hosts of a simulated run into
-// report.json and report.html.
-//
-// Each host saves one small file with [WriteHost]. [Merge] reads any number of
-// them; a host whose file is absent makes the report fail, unless the others saw it
-// fail during the run. The host file and
-// report.json are versioned.
 package report
 
 import (

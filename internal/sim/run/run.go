@@ -1,5 +1,3 @@
-// Package run executes a scenario on real relay processes and client
-// processes, and checks the promises. Start with [Run].
 package run
 
 import (

@@ -1,8 +1,3 @@
-// Package scenario reads and validates the simulator's scenario files.
-//
-// A scenario is a TOML document. Together with its seed it determines the
-// population and the schedule of a run. Start with [Load]. docs/simulator.md
-// describes every key.
 package scenario
 
 import (
@@ -131,7 +126,7 @@ type Returns struct {
 
 // Timers overrides the client's announcement timers. Zero keeps the default.
 type Timers struct {
-	// Hold is the delay from the last change of a burst to the release.
+	// Hold is the delay from the first change of a burst to the release.
 	Hold Duration `toml:"hold"`
 	// MaxHold has no effect. Older scenario files set it.
 	MaxHold Duration `toml:"max_hold"`

@@ -1,17 +1,3 @@
-// Package schedule defines the input of a run in virtual time: its text format,
-// a seeded generator and a shrinker. docs/virtual-time.md lists the verbs.
-//
-// A line is a verb, its arguments, and options as name or name=value. Lines that
-// start with a time are steps; the others declare the initial state. A time that
-// starts with + counts from the previous step.
-//
-//	relay old
-//	relay new nodes=3
-//	user alice old devices=2 offline
-//	user bob new
-//	contacts alice bob
-//	0s   move alice.1 new
-//	+5m  kill new.leader for=2m
 package schedule
 
 import (
