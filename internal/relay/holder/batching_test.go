@@ -57,3 +57,21 @@ func TestPublicationIsNotRepeatedAndKeepsTheAlignment(t *testing.T) {
 		})
 	})
 }
+
+func TestAllUploadsOfABusyHolderAreReleasedOnceAMinute(t *testing.T) {
+	s, releaseTimes := newScheduler(fixtureDomain), map[time.Time]bool{}
+	for number := range 3 * severalUploads {
+		now := modelStart.Add(time.Duration(number) * 2 * batchInterval)
+		s.add(identifier{formatOwner(number), 1}, "", now.Add(modelHold), time.Time{}, now)
+	}
+	for _, held := range s.entries {
+		if releaseTimes[held.runAt] = true; held.runAt.Before(held.dueAt) || held.runAt.Sub(held.dueAt) >= StandbyDelay {
+			t.Errorf("an upload that is due at %v runs at %v", held.dueAt, held.runAt)
+		}
+	}
+	for runAt := range releaseTimes {
+		if runAt.Sub(s.byTime[0].runAt)%StandbyDelay != 0 {
+			t.Errorf("releases run at %v and %v, expected whole minutes apart", s.byTime[0].runAt, runAt)
+		}
+	}
+}

@@ -79,6 +79,9 @@ func (s *scheduler) add(id identifier, chargedTo store.Owner, dueAt, runAt, now 
 	defer s.mutex.Unlock()
 	if s.entries[id] == nil {
 		s.entries[id] = &entry{identifier: id, chargedTo: chargedTo, heapIndex: -1}
+		if len(s.entries) == severalUploads {
+			s.realignReleases(now)
+		}
 	}
 	added := s.entries[id]
 	if !added.dueAt.Equal(dueAt) {
@@ -125,6 +128,18 @@ func (s *scheduler) alignRelease(dueAt, now time.Time) time.Time {
 		interval = StandbyDelay
 	}
 	return roundUp(dueAt.Add(-s.phase), interval).Add(s.phase)
+}
+
+// realignReleases gives the earlier uploads the interval of the later ones, where they would cost a round of batches
+// of their own. It requires s.mutex.
+func (s *scheduler) realignReleases(now time.Time) {
+	for _, held := range s.byTime {
+		if held.dueAt.Sub(now) >= minAlignedHold && held.runAt.Equal(held.releaseAt) {
+			held.releaseAt = s.alignRelease(held.dueAt, now)
+			held.runAt = held.releaseAt
+		}
+	}
+	heap.Init(&s.byTime)
 }
 
 // wakeBlocked makes the entries that wait for domain run soon.
