@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -111,12 +112,21 @@ type recipient struct {
 
 func (r recipient) getDeliveryTag() release.Tag { return r.tag.WithCounter(r.counter) }
 
-func hashAddress(mailbox address.Address) uint32 { return crc32.ChecksumIEEE([]byte(mailbox)) }
+func hashAddress(mailbox address.Address) uint32 {
+	return crc32.ChecksumIEEE(unsafe.Slice(unsafe.StringData(string(mailbox)), len(mailbox))) // A conversion would allocate.
+}
 
 // newGroup indexes stored, whose recipients are sorted by domain.
 func newGroup(blob store.BlobID, stored api.Group) group {
 	indexed := group{blob: blob, recipientCount: len(stored.Recipients)}
 	recipients := make([]recipient, len(stored.Recipients))
+	domainCount := 0
+	for index, entry := range stored.Recipients {
+		if index == 0 || entry.Address.Domain() != stored.Recipients[index-1].Address.Domain() {
+			domainCount++
+		}
+	}
+	indexed.destinations = slices.Grow(indexed.destinations, domainCount)
 	for start, end := 0, 0; start < len(recipients); start = end {
 		domain := stored.Recipients[start].Address.Domain()
 		for ; end < len(recipients) && stored.Recipients[end].Address.Domain() == domain; end++ {

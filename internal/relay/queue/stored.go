@@ -44,21 +44,26 @@ type StoredUpdate struct {
 // more. The recipients must be sorted by domain, and at most MaxMessageRecipients.
 func PackUpdate(message envelope.Envelope, spareBytes int) *store.Encoder {
 	// The sections end where the domain changes.
-	var ends []int
+	ends, indexes := make([]int, 0, len(message.Recipients)), make([]int, len(message.Recipients))
+	previousDomain, maxCount := "", 0
 	for index, recipient := range message.Recipients {
-		if index+1 == len(message.Recipients) || message.Recipients[index+1].Domain() != recipient.Domain() {
-			ends = append(ends, index+1)
+		if domain := recipient.Domain(); index == 0 || domain != previousDomain {
+			ends, previousDomain = append(ends, index), domain
 		}
+		ends[len(ends)-1]++
+		indexes[index] = index
 	}
-	row := store.NewEncoder(rowVersion).Grow(message.CountBytes() + 8*len(ends) + 3*len(message.Recipients) + spareBytes).
-		PutBytes(message.Data).PutUint(uint64(len(ends)))
-	var packed []byte
 	start := 0
 	for _, end := range ends {
-		packed = packed[:0]
-		for index := start; index < end; index++ {
-			packed = PackRecipients(packed, message, []int{index})
-		}
+		maxCount, start = max(maxCount, end-start), end
+	}
+	byteCount := message.CountBytes()
+	row := store.NewEncoder(rowVersion).Grow(byteCount + 8*len(ends) + 3*len(message.Recipients) + spareBytes).
+		PutBytes(message.Data).PutUint(uint64(len(ends)))
+	packed := make([]byte, 0, byteCount/max(len(message.Recipients), 1)*maxCount)
+	start = 0
+	for _, end := range ends {
+		packed = PackRecipients(packed[:0], message, indexes[start:end])
 		row.PutString(message.Recipients[start].Domain()).PutUint(uint64(end - start)).PutBytes(packed)
 		start = end
 	}

@@ -57,7 +57,11 @@ func encodeOperations(operations []api.RecordOperation) []byte {
 	if slices.ContainsFunc(operations, func(operation api.RecordOperation) bool { return operation.KnownSequence != 0 }) {
 		version = knownSequenceVersion
 	}
-	encoder := store.NewEncoder(version).PutUint(uint64(len(operations)))
+	byteCount := 0
+	for _, operation := range operations {
+		byteCount += estimateEncodedBytes(operation)
+	}
+	encoder := store.NewEncoder(version).Grow(byteCount).PutUint(uint64(len(operations)))
 	for _, operation := range operations {
 		encoder.PutUint(selectFlag(operation.Write != nil, flagRecord) | selectFlag(operation.IfSequence != nil, flagIfSequence) |
 			selectFlag(operation.MustNotGrow, flagMustNotGrow) | selectFlag(operation.IsFromNewAccount, flagNewAccount) |
