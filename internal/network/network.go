@@ -255,6 +255,9 @@ func (n *Network) DialTLS(ctx context.Context, domain string, service Service) (
 func (n *Network) dialTLSOnce(ctx context.Context, domain string, service Service) (net.Conn, error) {
 	return dialWithHandshake(ctx, n, domain, service, service == HTTPS, func(socket net.Conn, current *attempt) (net.Conn, error) {
 		config := n.TLSConfig(current.ServerName)
+		if service == HTTPS {
+			config.DynamicRecordSizingDisabled = true // A relay needs the whole request, and each record may wake it.
+		}
 		if current.requiresLeader {
 			if config.NextProtos == nil {
 				config.NextProtos = []string{"http/1.1"}
