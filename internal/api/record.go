@@ -144,6 +144,9 @@ func (c *Client) ExchangeRecords(ctx context.Context, login Credentials, operati
 	// calls GetConn before each attempt.
 	var attemptCount atomic.Int32
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { attemptCount.Add(1) }})
+	if !slices.ContainsFunc(operations, func(o RecordOperation) bool { return o.Write != nil || o.IsLookup || o.Relay != call.domain }) {
+		ctx = context.WithValue(ctx, localReadKey{}, true)
+	}
 	if err := c.send(ctx, call, &response); err != nil {
 		return nil, err
 	}
@@ -155,6 +158,11 @@ func (c *Client) ExchangeRecords(ctx context.Context, login Credentials, operati
 	}
 	return response.Results, nil
 }
+
+type localReadKey struct{}
+
+// IsLocalRead reports whether request is an exchange that only reads the records of its own relay, which answers it at once.
+func IsLocalRead(request *http.Request) bool { return request.Context().Value(localReadKey{}) != nil }
 
 // ReplaceAmbiguousConflicts corrects the results of operations that were sent more than
 // once. If the stored record is newer than a write, an earlier attempt may have stored

@@ -95,6 +95,8 @@ func selectRoute(request *http.Request) fetch.Route {
 	path := request.URL.Path
 	hasPrefix := func(prefix string) bool { return strings.HasPrefix(path, prefix) }
 	switch {
+	case api.IsLocalRead(request):
+		return fetch.RouteOrdered
 	case path == api.PathRecordExchange, path == api.PathDeliveries:
 		return fetch.RouteAsync
 	case path == api.PathUploads && request.Method == http.MethodGet,
