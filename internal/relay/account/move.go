@@ -20,7 +20,7 @@ const (
 // The steps from one IP address do not make a relay busy, because each may wait for the previous one.
 func (s *Service) UpdateForMove(ctx context.Context, function func(*store.Tx) error) error {
 	client, _, _ := net.SplitHostPort(GetRemoteAddress(ctx)) // The relay's own steps share the empty name.
-	delay, stepCount := s.slots.AddCommit(client), s.moveStepCount.Add(1)
+	delay, stepCount := s.slots.AddCommit(client, false), s.moveStepCount.Add(1)
 	defer s.moveStepCount.Add(-1)
 	if delay == 0 && stepCount > 1 || stepCount >= maxSlotSteps {
 		delay = sharedCommitDelay

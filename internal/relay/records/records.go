@@ -213,7 +213,7 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 	if !hasWrites {
 		return results, s.options.Store.View(ctx, func(reader store.Reader) error { return applyOperations(reader, nil) })
 	}
-	err := s.options.Store.UpdateWithin(ctx, s.options.Slots.AddCommit(voucher), func(tx *store.Tx) error { return applyOperations(tx, tx) })
+	err := s.options.Store.UpdateWithin(ctx, s.options.Slots.AddCommit(voucher, voucher != s.options.Domain), func(tx *store.Tx) error { return applyOperations(tx, tx) })
 	crashpoint.Reach("relay.records.after-write")
 	return results, err
 }

@@ -47,17 +47,17 @@ func (s *Schedule) ComputeSendDelay(now time.Time, domain string) time.Duration 
 }
 
 // AddCommit counts a write of caller, and returns how long it should wait for its commit. That is 0 unless
-// several callers keep the relay busy.
-func (s *Schedule) AddCommit(caller string) time.Duration {
+// several callers keep the relay busy. mayBeLate is for a write that another relay may have sent in the slot.
+func (s *Schedule) AddCommit(caller string, mayBeLate bool) time.Duration {
 	if now := time.Now(); s.commitLoad.addRequest(now, caller, s.interval) {
-		return s.computeCommitDelay(now)
+		return s.computeCommitDelay(now, mayBeLate)
 	}
 	return 0
 }
 
-func (s *Schedule) computeCommitDelay(now time.Time) time.Duration {
+func (s *Schedule) computeCommitDelay(now time.Time, mayBeLate bool) time.Duration {
 	age, step := s.measureAge(now, s.domain), max(s.interval/phaseCount/2, 1)
-	if age < lateSlotCount*s.interval/phaseCount {
+	if age < step || mayBeLate && age < lateSlotCount*s.interval/phaseCount {
 		return step - age%step
 	}
 	return s.interval - age + step

@@ -13,11 +13,14 @@ func TestWritesSentInASlotCommitInThatSlot(t *testing.T) {
 		now, domain := time.Unix(1e9, 0).Add(offset), fmt.Sprintf("relay%d.test", offset/time.Millisecond)
 		s := New(clock.System(), domain)
 		sendDelay := s.ComputeSendDelay(now, domain)
-		if commitDelay := s.computeCommitDelay(now); min(sendDelay, commitDelay) <= 0 || max(sendDelay, commitDelay) > interval {
+		if age := s.measureAge(now.Add(s.computeCommitDelay(now, false)), domain); age != 50*time.Millisecond {
+			t.Fatalf("a step of a move commits %v after the slot, expected 50ms", age)
+		}
+		if commitDelay := s.computeCommitDelay(now, true); min(sendDelay, commitDelay) <= 0 || max(sendDelay, commitDelay) > interval {
 			t.Fatalf("send delay is %v and commit delay %v, expected 0 to %v", sendDelay, commitDelay, interval)
 		}
 		for _, latency := range []time.Duration{0, 30 * time.Millisecond, 150 * time.Millisecond} {
-			if delay := s.computeCommitDelay(now.Add(sendDelay + latency)); delay > 50*time.Millisecond {
+			if delay := s.computeCommitDelay(now.Add(sendDelay+latency), true); delay > 50*time.Millisecond {
 				t.Fatalf("a write that arrives %v after the slot waits %v, expected at most 50ms", latency, delay)
 			}
 		}
