@@ -76,3 +76,8 @@ probe it hourly and report its closing date, so a notice is now ignored while on
 
 A profile was put back from before its move, without a record relay, and its former relay died. It moved automatically to a third relay and never read the second, although that was a
 partner and had its account record. The search on the partners had been limited to accounts with several devices, and now runs for all.
+
+## A relay that a device has never reached
+
+A device learned of a sibling's move from the account record, and the new relay was dead by then. It knew no partner, so it neither asked about the outage nor moved. The former relay's
+partners would not do, since they do not probe the new one. A change now carries three partners from the sign-up. All 16 could fill the record within its 1,000 changes.

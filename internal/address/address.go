@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 
 	"golang.org/x/net/idna"
@@ -236,4 +237,14 @@ func normalizeDomain(domain string) (string, error) {
 
 func isAlphanumeric(character rune) bool {
 	return 'a' <= character && character <= 'z' || '0' <= character && character <= '9' || 'A' <= character && character <= 'Z'
+}
+
+// ParseDomains returns the valid ones among the first limit of texts, each once.
+func ParseDomains(texts []string, limit int) (domains []string) {
+	for _, text := range texts[:min(len(texts), limit)] {
+		if domain, err := ParseDomain(text); err == nil && !slices.Contains(domains, domain) {
+			domains = append(domains, domain)
+		}
+	}
+	return domains
 }

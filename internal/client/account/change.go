@@ -20,6 +20,9 @@ import (
 // size of its state.
 const MaxChanges = 1000
 
+// MaxPartners limits Change.Partners.
+const MaxPartners = 3
+
 var errTooManyChanges = fmt.Errorf("the account has reached the limit of %d changes", MaxChanges)
 
 // maxChangeTime leaves room in the 32-bit version for the number of changes,
@@ -46,6 +49,9 @@ type Change struct {
 	Flags map[address.Address]bool `json:"flags,omitempty"`
 	// Salt is not 0 in a change that hides the list, unless it is older than salts; see [State.GetSalt].
 	Salt cert.Salt `json:"salt,omitempty"`
+	// Partners has up to MaxPartners of those that the relay of Added named at the sign-up. A sibling
+	// needs them if that relay dies before it has answered the sibling.
+	Partners []string `json:"partners,omitempty"`
 
 	// RecordRelays, unless empty, replaces the domains of the record relays.
 	RecordRelays []string `json:"record_relays,omitempty"`

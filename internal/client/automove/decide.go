@@ -185,9 +185,22 @@ func (input Input) computeAskTime(relay Relay, connection Connection, hasObserve
 	return routineAt
 }
 
+// listPartners returns those of the relay at domain: from its last answer, or else from the sign-up of a sibling.
+func (input Input) listPartners(domain string) []string {
+	if relay := input.Relays[domain]; relay.HasEverAnswered || len(relay.Partners) > 0 {
+		return relay.Partners
+	}
+	for _, change := range slices.Backward(input.State.Changes) {
+		if len(change.Added) > 0 && change.Added[0].Address.Domain() == domain {
+			return change.Partners
+		}
+	}
+	return nil
+}
+
 // listObservers returns the partners of the relay at domain, and the user's other relays.
 func (input Input) listObservers(domain string) []string {
-	observers := slices.DeleteFunc(slices.Clone(input.Relays[domain].Partners), input.State.HasLeft)
+	observers := slices.DeleteFunc(slices.Clone(input.listPartners(domain)), input.State.HasLeft)
 	for _, other := range input.State.ListAddresses() {
 		if other.Domain() != domain && !slices.Contains(observers, other.Domain()) {
 			observers = append(observers, other.Domain())
@@ -219,7 +232,7 @@ func (input Input) selectTargets(domain string, seed uint64, isGone bool) (targe
 		addTargets(notice.SuggestedRelays, notice.Weights)
 	}
 	for _, own := range append([]string{domain}, ownDomains...) {
-		addTargets(input.Relays[own].Partners, nil)
+		addTargets(input.listPartners(own), nil)
 	}
 	addTargets(notice.SuggestedRelays, notice.Weights)
 	return targets, len(targets) == 0 && slices.ContainsFunc(notice.SuggestedRelays, func(suggested string) bool {

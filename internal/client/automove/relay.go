@@ -3,7 +3,6 @@ package automove
 import (
 	"cmp"
 	"reflect"
-	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -31,6 +30,8 @@ type Relay struct {
 	// AskedAt is the time of the last request, and HasAnswered its outcome.
 	AskedAt     time.Time `json:"asked_at"`
 	HasAnswered bool      `json:"has_answered,omitempty"`
+	// HasEverAnswered is false while Partners is unknown.
+	HasEverAnswered bool `json:"has_ever_answered,omitempty"`
 	// Outage combines what the observers said after that request had failed. It is nil if none answered.
 	Outage *api.OutageReport `json:"outage,omitempty"`
 	// IsProbed is true if one of those observers probes the relay.
@@ -64,12 +65,12 @@ func updateRelay(tx *store.Tx, domain string, edit func(*Relay)) error {
 func RecordInfo(tx *store.Tx, domain string, info api.Info, now time.Time) error {
 	return updateRelay(tx, domain, func(relay *Relay) {
 		previous := *relay
-		*relay = Relay{Partners: ParseDomains(info.PartnerRelays, api.MaxPartners), AskedAt: now, HasAnswered: true}
+		*relay = Relay{Partners: address.ParseDomains(info.PartnerRelays, api.MaxPartners), AskedAt: now, HasAnswered: true, HasEverAnswered: true}
 		if offset := info.Time.Sub(now); !info.Time.IsZero() && offset.Abs() >= clockTolerance {
 			relay.ClockOffset = offset
 		}
 		if received := info.Shutdown; received != nil {
-			relay.Notice = &api.ShutdownNotice{Date: received.Date, SuggestedRelays: ParseDomains(received.SuggestedRelays, notice.MaxSuggestions), Weights: map[string]uint64{}}
+			relay.Notice = &api.ShutdownNotice{Date: received.Date, SuggestedRelays: address.ParseDomains(received.SuggestedRelays, notice.MaxSuggestions), Weights: map[string]uint64{}}
 			for _, suggested := range relay.Notice.SuggestedRelays {
 				relay.Notice.Weights[suggested] = received.Weights[suggested]
 			}
@@ -104,14 +105,4 @@ func RecordWithdrawal(tx *store.Tx, domain string) error {
 // RecordFailure stores why no move away from the relay at domain was possible.
 func RecordFailure(tx *store.Tx, domain string, failure error) error {
 	return updateRelay(tx, domain, func(relay *Relay) { relay.Failure = failure.Error() })
-}
-
-// ParseDomains returns the valid ones among the first limit of texts, each once.
-func ParseDomains(texts []string, limit int) (domains []string) {
-	for _, text := range texts[:min(len(texts), limit)] {
-		if domain, err := address.ParseDomain(text); err == nil && !slices.Contains(domains, domain) {
-			domains = append(domains, domain)
-		}
-	}
-	return domains
 }

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"example.org/vostok/client/types"
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/automove"
@@ -57,12 +58,12 @@ func (c *Client) surveyRelays(ctx context.Context) (*relaySurvey, error) {
 				own.ClosingDate, suggested = notices[stored].Date, notices[stored].SuggestedRelays
 			}
 		}
-		suggested = automove.ParseDomains(suggested, notice.MaxSuggestions)
+		suggested = address.ParseDomains(suggested, notice.MaxSuggestions)
 		survey.suggested, survey.public = append(survey.suggested, suggested...), append(survey.public, answer.listPublicRelays()...)
 		survey.named = survey.appendNew(survey.named, suggested, types.RelaySourceSuggestion, own.Domain)
 	}
 	for index, own := range survey.current {
-		survey.named = survey.appendNew(survey.named, automove.ParseDomains(partners[index], api.MaxPartners), types.RelaySourcePartner, own.Domain)
+		survey.named = survey.appendNew(survey.named, address.ParseDomains(partners[index], api.MaxPartners), types.RelaySourcePartner, own.Domain)
 	}
 	return survey, ctx.Err()
 }
@@ -264,7 +265,7 @@ type infoAnswer struct {
 }
 
 func (a infoAnswer) listPublicRelays() []string {
-	return automove.ParseDomains(a.info.RecordRelays, maxPublicRelays)
+	return address.ParseDomains(a.info.RecordRelays, maxPublicRelays)
 }
 
 func (c *Client) fetchInfos(ctx context.Context, domains []string) []infoAnswer {

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -34,7 +34,7 @@ type signUp struct {
 
 // listPartners returns the valid partners in the answer of the relay at domain.
 func listPartners(domain string, info api.Info) []string {
-	return slices.DeleteFunc(automove.ParseDomains(info.PartnerRelays, api.MaxPartners), func(partner string) bool { return partner == domain })
+	return slices.DeleteFunc(address.ParseDomains(info.PartnerRelays, api.MaxPartners), func(partner string) bool { return partner == domain })
 }
 
 // addSecondAddress replaces the account initial, which has only the address first, by one with both addresses.

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"example.org/vostok/client/types"
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
@@ -58,7 +59,7 @@ func (c *Client) saveNotice(tx *store.Tx, mailbox profile.Address, shutdown *api
 	if shutdown != nil {
 		added := types.ShutdownNotice{
 			Relay: mailbox.Domain(), Date: shutdown.Date, Message: readMessage(shutdown),
-			SuggestedRelays: automove.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions),
+			SuggestedRelays: address.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions),
 		}
 		notices = append(notices, added)
 		a, err := records.LoadAccount(tx)
@@ -142,7 +143,7 @@ func (c *Client) correctNotice(tx *store.Tx, mailbox profile.Address, shutdown *
 	notices, err := profile.LoadJSONState[[]types.ShutdownNotice](tx, noticesStateName)
 	if err != nil || shutdown != nil && slices.ContainsFunc(notices, func(stored types.ShutdownNotice) bool {
 		return stored.Relay == mailbox.Domain() && stored.Date.Unix() == shutdown.Date.Unix() && stored.Message == readMessage(shutdown) &&
-			slices.Equal(stored.SuggestedRelays, automove.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions))
+			slices.Equal(stored.SuggestedRelays, address.ParseDomains(shutdown.SuggestedRelays, notice.MaxSuggestions))
 	}) {
 		return err
 	}

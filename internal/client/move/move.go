@@ -222,7 +222,7 @@ func (p *pass) saveChange(ctx context.Context, options types.MoveOptions, plan f
 			}
 			if err == nil && !isStock {
 				p.proxy.NoteSignUp(time.Since(start))
-				p.signUpInfo = info
+				p.signUpInfo, change.Partners = info, address.ParseDomains(info.PartnerRelays, account.MaxPartners)
 				p.created, candidates.Suggested, candidates.Own = login.Address, info.RecordRelays, []string{edit.addedDomain}
 			}
 			return info, err
