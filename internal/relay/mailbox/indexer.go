@@ -79,7 +79,7 @@ func (s *Service) IndexJournal(ctx context.Context) error {
 	ctx = store.WithOwner(ctx, backgroundOwner)
 	var sealed []*generation
 	var bounds journalBounds
-	err := s.store.Update(ctx, func(tx *store.Tx) (err error) {
+	err := s.runIndexingStep(ctx, func(tx *store.Tx) (err error) {
 		bounds, err = s.journal.synchronize(tx)
 		sealed = s.journal.seal()
 		return err
@@ -95,14 +95,14 @@ func (s *Service) IndexJournal(ctx context.Context) error {
 			return cmp.Or(cmp.Compare(len(firstKey), len(secondKey)), bytes.Compare(firstKey, secondKey))
 		})
 		for err == nil && len(mailboxes) > 0 {
-			err = s.store.Update(s.prioritizeIndexing(ctx), func(tx *store.Tx) (err error) {
+			err = s.runIndexingStep(ctx, func(tx *store.Tx) (err error) {
 				mailboxes, err = s.indexMailboxes(tx, cached, mailboxes)
 				return err
 			})
 		}
 	}
 	for err == nil && bounds.first < bounds.next {
-		err = s.store.Update(ctx, func(tx *store.Tx) error {
+		err = s.runIndexingStep(ctx, func(tx *store.Tx) error {
 			current, err := loadJournalBounds(tx)
 			for end := min(current.first+2*maxIndexedMailboxes, bounds.next); current.first < end; current.first++ {
 				tx.Delete(buildJournalKey(current.first))
@@ -118,14 +118,13 @@ func (s *Service) IndexJournal(ctx context.Context) error {
 	return err
 }
 
-// prioritizeIndexing makes the next step wait for no other owner's turn if the journal is filling
-// up. With the share of one among hundreds of senders, it would overflow, and each further
-// slice would cost two rows.
-func (s *Service) prioritizeIndexing(ctx context.Context) context.Context {
+// runIndexingStep overtakes the deliveries if the journal is filling up. With one turn among
+// hundreds of senders it would overflow, and each further slice would cost two rows.
+func (s *Service) runIndexingStep(ctx context.Context, step func(*store.Tx) error) error {
 	if s.journal.measure() < s.indexingBytes {
-		return ctx
+		return s.store.Update(ctx, step)
 	}
-	return store.WithOwner(ctx, "")
+	return s.store.UpdateUrgently(ctx, step)
 }
 
 // indexMailboxes returns the mailboxes of sealed that did not fit in the transaction.

@@ -62,7 +62,7 @@ func (s *Store) UpdateWithin(ctx context.Context, maxDelay time.Duration, functi
 }
 
 // UpdateUrgently is like Update, but overtakes the ordinary transactions, and shortens
-// its group. It is for chat.
+// its group. It is for chat, and for work that the ordinary ones depend on.
 func (s *Store) UpdateUrgently(ctx context.Context, function func(*Tx) error) error {
 	return s.submitRequest(&request{ctx: ctx, isUrgent: true, function: function})
 }
