@@ -12,7 +12,8 @@ import (
 // maxInlineEntryBytes is the size of the largest contents in a row of tableLog. Larger ones are
 // a blob, which the store writes once and never copies. If the blob is a StoredUpdate, the row
 // ends with its Selection.
-const maxInlineEntryBytes = 8 << 10
+// Updates come in floods, which outlast a memtable, so their limit is maxInlineUpdateBytes.
+const maxInlineEntryBytes, maxInlineUpdateBytes = 8 << 10, 2 << 10
 
 func buildLogKey(sequence uint64) store.Key { return store.NewKey(tableLog).AppendUint64(sequence) }
 
@@ -20,7 +21,11 @@ func buildLogKey(sequence uint64) store.Key { return store.NewKey(tableLog).Appe
 func (q *Queue) appendToLog(tx *store.Tx, e *entry) (err error) {
 	var blob store.BlobID
 	var value, contents []byte
-	if byteCount := e.countContentBytes(); byteCount <= maxInlineEntryBytes || tx.CheckSpace() != nil {
+	maxInlineBytes := maxInlineEntryBytes
+	if e.getStream() == StreamUpdate {
+		maxInlineBytes = maxInlineUpdateBytes
+	}
+	if byteCount := e.countContentBytes(); byteCount <= maxInlineBytes || tx.CheckSpace() != nil {
 		value = e.encode()
 	} else {
 		contents = e.encodeContents(store.NewEncoder(rowVersion).Grow(byteCount)).Bytes()
