@@ -115,6 +115,13 @@ func (s *Service) ForwardNewMail(tx *store.Tx, messages []mailbox.Drained) (err 
 	}()
 	for messageIndex := range messages {
 		message := &messages[messageIndex]
+		s.routes.Prefetch(func(yield func(string) bool) {
+			for _, owner := range message.Recipients {
+				if !yield(owner.Local()) {
+					return
+				}
+			}
+		})
 		for index, owner := range message.Recipients {
 			if message.KeyPackets != nil {
 				err = s.forwardNewSlice(tx, batches, owner, message.UIDs[index], message.KeyPackets[index], message.GetDeliveryID(index))

@@ -1,6 +1,7 @@
 package keytable
 
 import (
+	"iter"
 	"reflect"
 
 	"example.org/vostok/internal/relay/store"
@@ -45,6 +46,9 @@ func (c *Cache[V]) Get(tx *store.Tx, key string) *V {
 	}
 	return nil
 }
+
+// Prefetch speeds up the following calls of Get for keys; see [Table.Prefetch].
+func (c *Cache[V]) Prefetch(keys iter.Seq[string]) { c.resident.Prefetch(keys) }
 
 // Put replaces the value of key, and returns it as Get would.
 func (c *Cache[V]) Put(tx *store.Tx, key string, value V) *V {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,7 @@ func TestTableMatchesMap(t *testing.T) {
 	counts, random := map[string]int{}, rand.New(rand.NewPCG(1, 2))
 	for range 50_000 {
 		key := fmt.Sprint(random.IntN(20_000))[1:]
+		table.Prefetch(slices.Values(slices.Repeat([]string{key, "absent"}, random.IntN(40)))) // It must change no result.
 		if _, found := table.Find(key); found != (counts[key] > 0) {
 			t.Fatalf("Find(%q) reports %v after %d insertions", key, found, counts[key])
 		}

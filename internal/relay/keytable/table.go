@@ -4,12 +4,15 @@ package keytable
 
 import (
 	"hash/maphash"
+	"iter"
 	"math"
 )
 
 const (
 	pageLength   = 1 << 10
 	minSlotCount = 16
+	// prefetchLength is above the number of misses that a core can have in progress.
+	prefetchLength = 64
 )
 
 // Array is a list that grows without moving its elements. The zero value is empty.
@@ -45,6 +48,8 @@ type Table[V any] struct {
 	slots   []uint64
 	entries Array[tableEntry[V]]
 	keys    []byte
+	// prefetched takes what Prefetch reads, which the compiler would otherwise omit.
+	prefetched tableEntry[V]
 }
 
 type tableEntry[V any] struct {
@@ -76,6 +81,51 @@ func (t *Table[V]) Find(key string) (index uint32, found bool) {
 		}
 	}
 	return 0, false
+}
+
+// Prefetch brings what Find will read for keys into the processor's cache. Find waits for
+// three misses in turn, and here the misses of many keys overlap.
+func (t *Table[V]) Prefetch(keys iter.Seq[string]) {
+	if t.Len() == 0 {
+		return
+	}
+	var hashes [prefetchLength]uint64
+	count := 0
+	for key := range keys {
+		if hashes[count], count = maphash.String(t.seed, key)>>32, count+1; count == prefetchLength {
+			t.prefetchHashes(hashes[:])
+			count = 0
+		}
+	}
+	t.prefetchHashes(hashes[:count])
+}
+
+// prefetchHashes has one loop for each miss. No branch depends on a value that is still being loaded.
+func (t *Table[V]) prefetchHashes(hashes []uint64) {
+	var indexes, keyStarts [prefetchLength]uint32
+	var sum uint32
+	mask := uint64(len(t.slots) - 1)
+	for _, hash := range hashes {
+		sum += uint32(t.slots[hash&mask])
+	}
+	for number, hash := range hashes {
+		for position := hash & mask; t.slots[position] != 0; position = (position + 1) & mask {
+			if slot := t.slots[position]; slot>>32 == hash {
+				indexes[number] = uint32(slot) - 1
+				break
+			}
+		}
+	}
+	for number := range hashes {
+		t.prefetched = *t.entries.At(indexes[number])
+		keyStarts[number] = t.prefetched.keyStart
+	}
+	for _, start := range keyStarts[:len(hashes)] {
+		if int(start) < len(t.keys) {
+			sum += uint32(t.keys[start])
+		}
+	}
+	t.prefetched.keyEnd = sum
 }
 
 // FindOrAdd returns the index of key. A new key gets the zero value.

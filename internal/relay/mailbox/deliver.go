@@ -165,6 +165,15 @@ func (d *delivery) run() (_ [][]envelope.Result, err error) {
 			return nil, err
 		}
 	}
+	d.headers.Prefetch(func(yield func(string) bool) {
+		for index := range d.messages {
+			for _, recipient := range d.messages[index].Recipients {
+				if !yield(recipient.Local()) {
+					return
+				}
+			}
+		}
+	})
 	results := make([][]envelope.Result, len(d.messages))
 	for index := range d.messages {
 		d.message = &d.messages[index]

@@ -2,10 +2,14 @@ package mailbox
 
 import (
 	"fmt"
+	"slices"
 
 	"example.org/vostok/internal/relay/keytable"
 	"example.org/vostok/internal/relay/store"
 )
+
+// prefetchedMailboxes is the number of mailboxes whose entries the indexer loads together.
+const prefetchedMailboxes = 32
 
 // journalSlice is the part of an entry that differs among the recipients of an update.
 type journalSlice struct {
@@ -121,6 +125,27 @@ func (g *generation) removeLastRow() {
 	}
 	g.updates.Truncate(int(g.slices.At(keptCount).update))
 	g.slices.Truncate(int(keptCount))
+}
+
+// prefetchEntries brings the entries of up to prefetchedMailboxes into the processor's cache. Each entry
+// leads to the next, so only the misses of different mailboxes can overlap. It returns no useful value.
+//
+//go:noinline
+func (g *generation) prefetchEntries(mailboxes []uint32) (sum uint32) {
+	var buffer [prefetchedMailboxes]uint32
+	cursors := buffer[:min(len(mailboxes), len(buffer))]
+	for index := range cursors {
+		cursors[index] = *g.heads.At(mailboxes[index])
+	}
+	for len(cursors) > 0 {
+		cursors = slices.DeleteFunc(cursors, func(cursor uint32) bool { return cursor == 0 })
+		for index, cursor := range cursors {
+			slice := g.slices.At(cursor - 1)
+			update := g.updates.At(slice.update)
+			cursors[index], sum = slice.previous, sum+uint32(update.pack)+update.bits
+		}
+	}
+	return sum
 }
 
 // collectEntries appends, newest first, the entries of a mailbox that have a UID of

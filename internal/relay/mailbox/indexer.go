@@ -134,6 +134,9 @@ func (s *Service) indexMailboxes(tx *store.Tx, sealed *generation, mailboxes []u
 		if index == maxIndexedMailboxes || entryCount >= maxIndexedEntries {
 			return mailboxes[index:], nil
 		}
+		if index%prefetchedMailboxes == 0 {
+			sealed.prefetchEntries(mailboxes[index:])
+		}
 		current, err := s.openMailbox(tx, address.Address(string(sealed.heads.GetKey(mailbox))+s.addressSuffix))
 		if err == nil && current.tailLength > 0 {
 			entryCount += int(current.tailLength)
