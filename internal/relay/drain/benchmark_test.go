@@ -53,13 +53,16 @@ func BenchmarkLargeRelay(b *testing.B) {
 		const moversPerBatch, chunksPerMover = 8, 2
 		relay, batchCount := openLargeRelay(b), b.N/moversPerBatch
 		relay.runForEachMover(b.N, relay.startDrain)
-		relay.measurePhase("event", batchCount, batchCount*moversPerBatch*recipientsPerMover, func(batch int) error {
+		deliveryCount := batchCount * moversPerBatch * recipientsPerMover
+		relay.measurePhase("event", batchCount, deliveryCount, func(batch int) error {
 			updates := make([]envelope.Envelope, moversPerBatch*chunksPerMover)
 			for index := range updates {
 				updates[index] = relay.buildUpdate(batch*len(updates)+index, recipientsPerMover/chunksPerMover)
 			}
 			return relay.deliverUpdates(updates...)
 		})
+		// The queue truncates its log, the journal is indexed, and the collector frees the files of both.
+		relay.measurePhase("cleanup", 1, deliveryCount, func(int) error { return clock.System().Sleep(b.Context(), 4*time.Minute) })
 	})
 	// The closing relay restarts when 70% have moved. The next 3% are measured,
 	// which is a minute of the event.
