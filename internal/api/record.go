@@ -56,6 +56,8 @@ type RecordOperation struct {
 	// The first admits it only if it replaces a record that is at least as large.
 	MustNotGrow      bool `json:"must_not_grow,omitempty"`
 	IsFromNewAccount bool `json:"new_account,omitempty"`
+	// IsVerified means that the relay which vouches for Write has verified its signature. No device can set it.
+	IsVerified bool `json:"-"`
 	// IsLookup marks the read of a contact's record. An exchange of only such reads
 	// waits up to a second, to be mixed with those of other accounts.
 	IsLookup bool `json:"is_lookup,omitempty"`

@@ -39,6 +39,7 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 	if slices.ContainsFunc(operations, func(operation api.RecordOperation) bool { return operation.Watch }) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "watch needs an exchange in which every operation is a read with is_lookup")
 	}
+	verifyWrites(operations)
 	refund := s.chargeWrites(ctx, owner, operations)
 	usesSlots := writtenBytes > 0 && s.options.Slots.AddSend(owner.String())
 	results := s.runRequests(ctx, operations, splitOperations(operations, math.MaxInt), usesSlots)
@@ -63,8 +64,12 @@ func (s *Service) admitOperations(owner address.Address, operations []api.Record
 }
 
 // ExchangeBatch is Exchange for any number of the relay's own operations, which must be
-// independent of each other. Those for one relay share requests and commits.
+// independent of each other, and have valid signatures. Those for one relay share requests and commits.
 func (s *Service) ExchangeBatch(ctx context.Context, operations []api.RecordOperation) []api.RecordResult {
+	operations = slices.Clone(operations)
+	for index := range operations {
+		operations[index].IsVerified = operations[index].Write != nil
+	}
 	return s.runRequests(ctx, operations, splitOperations(operations, peer.MaxSmallBytes), false)
 }
 

@@ -24,6 +24,9 @@ func (s *Service) WriteDuring(ctx context.Context, owner address.Address, operat
 	if !isRefused {
 		refusal = s.checkOperation(s.options.Domain, operation)
 	}
+	if refusal == nil {
+		refusal = verifyWrite(operation)
+	}
 	if refusal != nil {
 		return api.RecordResult{Error: refusal}, update(func(*store.Tx) error { return nil })
 	}
@@ -31,7 +34,7 @@ func (s *Service) WriteDuring(ctx context.Context, owner address.Address, operat
 	err = update(func(tx *store.Tx) error {
 		stored, err := loadRow(tx, operation.Key)
 		if err == nil {
-			results[0], err = s.writeRecord(tx, s.options.Domain, operations[0], stored)
+			results[0], err = s.writeRecord(tx, s.options.Domain, operations[0], stored, true)
 		}
 		return err
 	})

@@ -80,6 +80,7 @@ type Options struct {
 type Service struct {
 	lookups           *lookupService
 	subscriptions     *subscriptions
+	verified          verifiedSet
 	batcher           batcher
 	options           Options
 	timers            *schedule.Schedule
@@ -129,40 +130,6 @@ func (s *Service) Run(ctx context.Context) error {
 // GetDirectory returns the result of OpenDirectory.
 func (s *Service) GetDirectory() *Directory { return s.directory }
 
-// row is a stored record. The zero value stands for none.
-type row struct {
-	record.Record
-	// voucher is charged for the record. It is the one of the last write.
-	voucher   string
-	writtenAt time.Time
-}
-
-func (r row) getRecord() *record.Record {
-	if r.Sequence == 0 {
-		return nil
-	}
-	return &r.Record
-}
-
-func countChargedBytes(stored record.Record) int { return len(stored.Ciphertext) + overheadBytes }
-
-func buildKey(key record.Key) store.Key { return store.NewKey(tableRecords).AppendBytes(key[:]) }
-
-func buildUsageKey(voucher string) store.Key { return store.NewKey(tableUsage).AppendString(voucher) }
-
-func loadRow(reader store.Reader, key record.Key) (row, error) {
-	value, found, err := reader.Get(buildKey(key))
-	if err != nil || !found {
-		return row{}, err
-	}
-	decoder := store.NewDecoder(value, 1)
-	stored := row{
-		Record:  record.Record{Sequence: decoder.ReadUint(), Ciphertext: decoder.ReadSharedBytes(), Signature: decoder.ReadSharedBytes()},
-		voucher: decoder.ReadString(), writtenAt: decoder.ReadTime(),
-	}
-	return stored, decoder.Finish()
-}
-
 // Get returns the record under key, or nil.
 func (s *Service) Get(ctx context.Context, key record.Key) (*record.Record, error) {
 	var stored row
@@ -170,7 +137,7 @@ func (s *Service) Get(ctx context.Context, key record.Key) (*record.Record, erro
 		stored, err = loadRow(reader, key)
 		return err
 	})
-	return stored.getRecord(), err
+	return s.dropForgery(key, stored).getRecord(), err
 }
 
 // Apply runs validated operations on this relay's store, in order and in one
@@ -178,11 +145,14 @@ func (s *Service) Get(ctx context.Context, key record.Key) (*record.Record, erro
 func (s *Service) Apply(ctx context.Context, voucher string, operations []api.RecordOperation) ([]api.RecordResult, error) {
 	results := make([]api.RecordResult, len(operations))
 	hasWrites := false
+	isVerified := make([]bool, len(operations))
 	operationCount.Add(len(operations))
 	for index, operation := range operations {
 		if results[index].Error = s.checkOperation(voucher, operation); operation.Write == nil {
 			readCount.Add(1)
 			results[index].IsWatched = operation.Watch && s.subscriptions.subscribe(voucher, operation.Key)
+		} else if results[index].Error == nil {
+			isVerified[index], results[index].Error = s.verifyBeforeTransaction(ctx, voucher, operation)
 		}
 		hasWrites = hasWrites || operation.Write != nil && results[index].Error == nil
 	}
@@ -197,8 +167,9 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 			}
 			stored, err := loadRow(reader, operation.Key)
 			if err == nil && operation.Write != nil {
-				results[index], err = s.writeRecord(tx, voucher, operation, stored)
+				results[index], err = s.writeRecord(tx, voucher, operation, stored, isVerified[index])
 			} else {
+				stored = s.dropForgery(operation.Key, stored)
 				isWatched := results[index].IsWatched
 				results[index] = buildReadResult(stored.Sequence, stored.getRecord(), operation.KnownSequence)
 				results[index].IsWatched = isWatched
@@ -226,7 +197,7 @@ func buildReadResult(sequence uint64, stored *record.Record, knownSequence uint6
 	return api.RecordResult{Unchanged: sequence != 0 && sequence == knownSequence}
 }
 
-// checkOperation does the checks that need no transaction.
+// checkOperation does the checks that need neither a transaction nor the signature.
 func (s *Service) checkOperation(voucher string, operation api.RecordOperation) *api.Error {
 	switch {
 	case operation.Relay != s.options.Domain:
@@ -236,18 +207,28 @@ func (s *Service) checkOperation(voucher string, operation api.RecordOperation) 
 	case voucher != s.options.Domain && !s.voucherBytes.Allow(address.GetRegisteredDomain(voucher), countChargedBytes(*operation.Write)):
 		return api.Errorf(api.CodeRateLimited, "%s has written more than %d bytes of records in an hour", voucher, s.options.VoucherQuotaBytes)
 	}
-	signatureCheckCount.Add(1)
-	if err := operation.Write.Verify(operation.Key); err != nil {
-		return api.Errorf(api.CodeInvalidRequest, "%v", err)
-	}
 	return nil
 }
 
-func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.RecordOperation, stored row) (api.RecordResult, error) {
-	written, now := *operation.Write, s.options.ExpiryClock.Now()
+// canReplace reports whether the conditions of a write hold for stored.
+func canReplace(operation api.RecordOperation, stored row) bool {
 	isExpected := operation.IfSequence == nil || *operation.IfSequence == stored.Sequence
-	if !written.Equal(stored.Record) && (!isExpected || written.Sequence <= stored.Sequence) {
-		return api.RecordResult{Record: stored.getRecord(), Error: api.Errorf(api.CodeConflict, "the stored sequence is %d", stored.Sequence)}, nil
+	return isExpected && operation.Write.Sequence > stored.Sequence || operation.Write.Equal(stored.Record)
+}
+
+// writeRecord takes the result of verifyBeforeTransaction as isVerified.
+func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.RecordOperation, stored row, isVerified bool) (api.RecordResult, error) {
+	written, now := *operation.Write, s.options.ExpiryClock.Now()
+	if !isVerified && stored.Sequence != 0 { // The key has got a record since.
+		if refusal := verifyWrite(operation); refusal != nil {
+			return api.RecordResult{Error: refusal}, nil
+		}
+		isVerified = true
+	}
+	if !canReplace(operation, stored) {
+		if valid := s.dropForgery(operation.Key, stored); !canReplace(operation, valid) {
+			return api.RecordResult{Record: valid.getRecord(), Error: api.Errorf(api.CodeConflict, "the stored sequence is %d", valid.Sequence)}, nil
+		}
 	}
 	isExempt := voucher == s.options.Domain
 	voucher = address.GetRegisteredDomain(voucher)
@@ -266,8 +247,7 @@ func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.Record
 	if stored.Sequence == 0 {
 		s.timers.Add(tx, now.Add(Lifetime), operation.Key[:])
 	}
-	tx.Set(buildKey(operation.Key), store.NewEncoder(1).Grow(countChargedBytes(written)).
-		PutUint(written.Sequence).PutBytes(written.Ciphertext).PutBytes(written.Signature).PutString(voucher).PutTime(now).Bytes())
+	saveRow(tx, operation.Key, row{Record: written, voucher: voucher, writtenAt: now, isUnverified: !isVerified})
 	tx.OnCommit(func() {
 		s.subscriptions.recordWrite(operation.Key)
 		s.notifyWaiters(operation.Key)

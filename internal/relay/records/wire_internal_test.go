@@ -12,7 +12,7 @@ var (
 	exampleRecord     = &record.Record{Sequence: 300, Ciphertext: []byte("ciphertext"), Signature: make([]byte, 64)}
 	exampleOperations = []api.RecordOperation{
 		{Relay: "other.test", Key: record.Key{1}},
-		{Relay: "other.test", Key: record.Key{2}, Write: exampleRecord, IfSequence: new(uint64(0)), MustNotGrow: true},
+		{Relay: "other.test", Key: record.Key{2}, Write: exampleRecord, IfSequence: new(uint64(0)), MustNotGrow: true, IsVerified: true},
 		{Relay: "other.test", Key: record.Key{3}, Write: exampleRecord, IsFromNewAccount: true, IfPreviousWritten: true},
 	}
 	exampleResults = []api.RecordResult{{}, {Record: exampleRecord, Error: api.Errorf(api.CodeConflict, "conflict")}, {ReplacedBytes: 553}}
