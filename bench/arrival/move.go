@@ -84,6 +84,9 @@ func sendMove(ctx context.Context, relays *network.Network, oldLogin api.Credent
 	addWrites(recordRelays, api.RecordOperation{Key: signer.Key(), Write: &sealed})
 	account.Relay = domains[1]
 
+	if _, err := client.API.GetInfo(ctx, domains[1]); err != nil {
+		return err
+	}
 	session, err := fetch.Dial(ctx, relays, oldLogin.Address, oldLogin.Password)
 	if err != nil {
 		return err

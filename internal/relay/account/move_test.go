@@ -33,7 +33,11 @@ func TestStepsOfManyMoversShareCommits(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer database.Close()
+			defer func() {
+				if err := database.Close(); err != nil {
+					t.Error(err)
+				}
+			}()
 			accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: mailboxtest.Domain})
 			commitCount := counter.GetAll()["commits"]
 			var steps sync.WaitGroup
