@@ -17,7 +17,7 @@ and that 350,000 accounts must not act in the same minute.
 | A compare-and-swap on the target's copy of the account record | The first version (e8f6d28f). In 363 generated runs with 552 moves, it made two changes in one run with record relays: two devices returned together, only one had the notice, and they claimed on different relays. |
 | A compare-and-swap on the first record relay that answers | It took the record relays from after the change, and went only through the new relay. Two devices that synced together made two changes in 4 of 4 runs with Postfix and Dovecot as the target, and in 1 of 5 with different targets and the record relays down. A target that is a record relay also changes the order. |
 | The same among the record relays and own relays from before the change, through any own relay | One change in all of those runs. One more request between relays per move. The loser leaves an empty account behind if its target was another. A write that lost its reply still took effect, and devices that reached different first relays both won. |
-| A claim in a record of its own, offered to all those relays in order, each device continuing with the claim that it finds (kept) | One change in both of those cases, which made two before. A claim that loses is never merged. It costs an account with several devices five writes, and one with a single device none. |
+| A claim in a record of its own, offered to all those relays in order, each device continuing with the claim that it finds (kept) | One change in both of those cases, which made two before. A claim that loses is never merged. It costs an account with several devices five writes, and one with a single device none. A device that went offline after its sign-up still saved a second change, so one whose claim gets no answer now tries again later. |
 
 The login is still derived, so a crash after the sign-up costs no second account. The devices start 20 seconds apart, so
 that normally only one signs up and encrypts the updates. That does nothing for devices that return together after the time.

@@ -467,3 +467,21 @@ func TestAbandonedClaimExpires(t *testing.T) {
 		t.Error("a claim of 25 hours has won, expected the new one")
 	}
 }
+
+func TestDeviceThatGoesOfflineBeforeItsClaimDoesNotMove(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	laptop := createTestDevice(t, relays, 0)
+	laptop.linkSibling()
+	laptop.Options.OnEvent = func(event types.Event) {
+		if _, isProposal := event.(types.ChangeProposed); isProposal {
+			relays.Stop(0)
+			relays.Stop(1)
+		}
+	}
+	_, err := laptop.Moves.SaveReplacement(t.Context(), laptop.getFirstLogin().Address, "relay2.test")
+	if _, isRelayFailure := errors.AsType[profile.RelayFailure](err); !isRelayFailure {
+		t.Errorf("SaveReplacement returned %v, expected a RelayFailure", err)
+	}
+	laptop.requireDomains("relay1.test")
+}

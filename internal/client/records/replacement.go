@@ -42,7 +42,8 @@ const maxClaimAge = 24 * time.Hour
 //
 // A claim is a record of its own, so one that loses has no effect, however late it is stored. The devices visit
 // the same relays in the same order. Each relay keeps the first claim, and a device continues with the one that it
-// finds, so all agree if any relay answers all. The failure of all is no error: the change then merges like any concurrent one.
+// finds, so all agree if any relay answers all. If none answers, the device is offline and must not move, unless
+// the new list has only stock relays: the change then merges like any concurrent one.
 func (c *Service) ClaimReplacement(ctx context.Context, previous *account.State, changed *announce.Account, replaced profile.Address) (isTaken bool, err error) {
 	if !previous.HasSiblings() {
 		return false, nil
@@ -59,8 +60,14 @@ func (c *Service) ClaimReplacement(ctx context.Context, previous *account.State,
 	if err != nil {
 		return false, err
 	}
+	isOffline := len(changed.State.ListFlaggedAddresses()) > 0
 	for _, host := range hosts {
-		claim = c.offerClaim(ctx, changed, host, keys, claim)
+		var hasAnswered bool
+		claim, hasAnswered = c.offerClaim(ctx, changed, host, keys, claim)
+		isOffline = isOffline && !hasAnswered
+	}
+	if isOffline {
+		return false, profile.RelayFailure{Err: errors.New("no relay has answered whether another device has moved")}
 	}
 	winner := keys.open("", &claim)
 	if winner.Err != nil || changed.State.Includes(&account.State{Changes: winner.State.Changes}) {
@@ -74,21 +81,23 @@ func (c *Service) ClaimReplacement(ctx context.Context, previous *account.State,
 }
 
 // offerClaim stores offered on host unless that has a current claim, which it then returns. Otherwise it returns offered.
-func (c *Service) offerClaim(ctx context.Context, a *announce.Account, host string, keys accountRecord, offered record.Record) record.Record {
+func (c *Service) offerClaim(ctx context.Context, a *announce.Account, host string, keys accountRecord, offered record.Record) (_ record.Record, hasAnswered bool) {
 	operation := api.RecordOperation{Relay: host, Key: keys.signer.Key(), IfSequence: new(uint64), Write: &offered}
 	for range maxSwapAttempts {
 		// A new proxy also asks an own relay that has timed out.
 		results, err := c.NewRecordProxy().Exchange(ctx, a, []api.RecordOperation{operation})
-		if err != nil || results[0].Record == nil || keys.open(host, results[0].Record).Err != nil {
+		if err != nil || results[0].Error != nil && results[0].Error.Code == api.CodeUnavailable {
 			break
+		} else if results[0].Record == nil || keys.open(host, results[0].Record).Err != nil {
+			return offered, true
 		}
 		stored := *results[0].Record
 		if stored.Sequence+uint64(maxClaimAge.Milliseconds()) > offered.Sequence {
-			return stored
+			return stored, true
 		}
 		operation.IfSequence = &stored.Sequence
 	}
-	return offered
+	return offered, false
 }
 
 // SearchAccountRecord merges the copies of the account record on hosts, if the account has no record relay that works.
