@@ -122,7 +122,8 @@ type Options = types.Options
 
 // Event is a durable change, passed to Options.OnEvent. Its dynamic type is one
 // of the structs of this package whose comment calls it an event. A crash
-// between the change and the call loses the event, but not the change.
+// between the change and the call loses the event, but not the change. The log
+// of Client.EnableEventLog loses none.
 type Event = types.Event
 
 // MessageDownloaded is the event for a mail that the device is about to store.
@@ -268,6 +269,27 @@ type Device = types.Device
 //		KeepOriginal bool
 //	}
 type RestoreOptions = types.RestoreOptions
+
+// LoggedEvent is an entry of the event log.
+//
+//	type LoggedEvent struct {
+//		// ID grows with each event of the profile, with gaps. It is positive and below 2^53.
+//		ID int64 `json:"id"`
+//		// Event has the present state of its message, if it concerns one. A message that was deleted
+//		// meanwhile has no content, and a MessageDeleted follows.
+//		Event Event `json:"event"`
+//	}
+type LoggedEvent = types.LoggedEvent
+
+// EventQuery selects entries of the event log.
+//
+//	type EventQuery struct {
+//		// AfterID selects the events after the one with this ID. The default selects all that are unacknowledged.
+//		AfterID int64
+//		// Limit is the greatest number of events. The default is 100, and the maximum 1,000.
+//		Limit int
+//	}
+type EventQuery = types.EventQuery
 
 // Group is a group chat. Every member can change its name and its members.
 //

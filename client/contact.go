@@ -34,8 +34,8 @@ func (c *Client) ListContacts() ([]Contact, error) {
 
 // GetContact returns the contact with the given fingerprint, or
 // ErrContactNotFound.
-func (c *Client) GetContact(fingerprint Fingerprint) (Contact, error) {
-	return c.device.GetContact(fingerprint)
+func (c *Client) GetContact(contact Fingerprint) (Contact, error) {
+	return c.device.GetContact(contact)
 }
 
 // FindContact returns the contact that query names: by fingerprint, by current
@@ -50,24 +50,24 @@ func (c *Client) FindContact(query string) (Contact, error) {
 
 // Block discards the contact's future messages and leaves the contact out of the
 // user's announcements. The contact's own relay list is still followed.
-func (c *Client) Block(fingerprint Fingerprint) error {
-	return c.device.Block(fingerprint)
+func (c *Client) Block(contact Fingerprint) error {
+	return c.device.Block(contact)
 }
 
 // BlockAfterRefresh is Block, but a device with siblings first fetches for up to 10 seconds, because
 // they apply the contact's mail that precedes the block. A relay's failure is no error.
-func (c *Client) BlockAfterRefresh(ctx context.Context, fingerprint Fingerprint) error {
-	return c.device.BlockAfterRefresh(ctx, fingerprint)
+func (c *Client) BlockAfterRefresh(ctx context.Context, contact Fingerprint) error {
+	return c.device.BlockAfterRefresh(ctx, contact)
 }
 
 // Unblock reverses Block. Messages that were discarded meanwhile stay lost.
-func (c *Client) Unblock(fingerprint Fingerprint) error {
-	return c.device.Unblock(fingerprint)
+func (c *Client) Unblock(contact Fingerprint) error {
+	return c.device.Unblock(contact)
 }
 
 // RenameContact sets the name of a contact.
-func (c *Client) RenameContact(fingerprint Fingerprint, name string) error {
-	return c.device.RenameContact(fingerprint, name)
+func (c *Client) RenameContact(contact Fingerprint, name string) error {
+	return c.device.RenameContact(contact, name)
 }
 
 // FindContacts is FindContact for each of queries, in one pass over the contacts.
@@ -77,8 +77,8 @@ func (c *Client) FindContacts(queries []string) ([]Contact, error) {
 
 // DeleteContact erases the one-to-one chat with a contact, and leaves the contact out of
 // lists and announcements until either side writes again. A block stays in force.
-func (c *Client) DeleteContact(fingerprint Fingerprint) error {
-	return c.device.DeleteContact(fingerprint)
+func (c *Client) DeleteContact(contact Fingerprint) error {
+	return c.device.DeleteContact(contact)
 }
 
 // GetInviteLink returns the link with which anyone can become the user's contact or, with the
@@ -97,8 +97,8 @@ func (c *Client) WithdrawInviteLink(groupID string) error {
 // Join accepts an invite link of Vostok or Delta Chat. The inviter becomes a contact, and the
 // user a member of the link's group, once the inviter's device has answered: Sync or Run
 // completes the exchange.
-func (c *Client) Join(ctx context.Context, text string) (Invitation, error) {
-	return c.device.Join(ctx, text)
+func (c *Client) Join(ctx context.Context, link string) (Invitation, error) {
+	return c.device.Join(ctx, link)
 }
 
 // PublishContactChanges tells the relays that hold the user's updates, and the other devices,

@@ -30,8 +30,8 @@ func (c *Client) ListGroups() ([]Group, error) {
 }
 
 // GetGroup returns the group with the given ID, or ErrGroupNotFound.
-func (c *Client) GetGroup(id string) (Group, error) {
-	return c.device.GetGroup(id)
+func (c *Client) GetGroup(groupID string) (Group, error) {
+	return c.device.GetGroup(groupID)
 }
 
 // FindGroup returns the group that query names: by ID, or by name in any letter
@@ -42,19 +42,19 @@ func (c *Client) FindGroup(query string) (Group, error) {
 
 // AddGroupMember adds a contact to a group. Like the other changes of a group, it
 // sends a message to the members, in the way that SendDraft does.
-func (c *Client) AddGroupMember(ctx context.Context, id string, member Fingerprint) (Group, error) {
-	return c.device.AddGroupMember(ctx, id, member)
+func (c *Client) AddGroupMember(ctx context.Context, groupID string, member Fingerprint) (Group, error) {
+	return c.device.AddGroupMember(ctx, groupID, member)
 }
 
 // RemoveGroupMember removes a member, who is told so. With the user's own
 // fingerprint, it leaves the group.
-func (c *Client) RemoveGroupMember(ctx context.Context, id string, member Fingerprint) (Group, error) {
-	return c.device.RemoveGroupMember(ctx, id, member)
+func (c *Client) RemoveGroupMember(ctx context.Context, groupID string, member Fingerprint) (Group, error) {
+	return c.device.RemoveGroupMember(ctx, groupID, member)
 }
 
 // RenameGroup sets the name of a group.
-func (c *Client) RenameGroup(ctx context.Context, id string, name string) (Group, error) {
-	return c.device.RenameGroup(ctx, id, name)
+func (c *Client) RenameGroup(ctx context.Context, groupID string, name string) (Group, error) {
+	return c.device.RenameGroup(ctx, groupID, name)
 }
 
 // ListGroupsWithBlockedMembers returns the user's groups that a blocked contact is in.

@@ -27,8 +27,8 @@ var ErrContactBlocked = chat.ErrContactBlocked
 var ErrNotOwnMessage = chat.ErrNotOwnMessage
 
 // ReadAttachment returns Attachments[index] of the message with the given ID.
-func (c *Client) ReadAttachment(messageID int64, index int) (File, error) {
-	return c.device.ReadAttachment(messageID, index)
+func (c *Client) ReadAttachment(id int64, index int) (File, error) {
+	return c.device.ReadAttachment(id, index)
 }
 
 // ListMessages returns the messages that query selects, oldest first.
@@ -92,12 +92,12 @@ func (c *Client) DeleteMessage(ctx context.Context, id int64) (isForEveryone boo
 }
 
 // GetTimer returns the time after which new messages of a chat disappear, or 0.
-func (c *Client) GetTimer(target Chat) (time.Duration, error) {
-	return c.device.GetTimer(target)
+func (c *Client) GetTimer(chat Chat) (time.Duration, error) {
+	return c.device.GetTimer(chat)
 }
 
 // SetTimer makes the later messages of a chat disappear from every member's devices, each
 // duration after that device has stored them. A duration of 0 turns the timer off.
-func (c *Client) SetTimer(ctx context.Context, target Chat, duration time.Duration) error {
-	return c.device.SetTimer(ctx, target, duration)
+func (c *Client) SetTimer(ctx context.Context, chat Chat, duration time.Duration) error {
+	return c.device.SetTimer(ctx, chat, duration)
 }

@@ -37,13 +37,13 @@ func (c *Client) AddAddress(ctx context.Context, relay string) (ChangeResult, er
 
 // RemoveAddress removes one of at least two current addresses and starts its
 // drain. Errors and the result are as for Move.
-func (c *Client) RemoveAddress(ctx context.Context, text string) (ChangeResult, error) {
-	return c.device.RemoveAddress(ctx, text)
+func (c *Client) RemoveAddress(ctx context.Context, address string) (ChangeResult, error) {
+	return c.device.RemoveAddress(ctx, address)
 }
 
 // ForgetAddress makes this device stop fetching a draining address.
-func (c *Client) ForgetAddress(ctx context.Context, text string) error {
-	return c.device.Drains.ForgetAddress(ctx, text)
+func (c *Client) ForgetAddress(ctx context.Context, address string) error {
+	return c.device.Drains.ForgetAddress(ctx, address)
 }
 
 // GetStatus returns the status. It asks the relays for the progress, and if that

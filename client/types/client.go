@@ -54,7 +54,8 @@ type Options struct {
 
 // Event is a durable change, passed to Options.OnEvent. Its dynamic type is one
 // of the structs of this package whose comment calls it an event. A crash
-// between the change and the call loses the event, but not the change.
+// between the change and the call loses the event, but not the change. The log
+// of Client.EnableEventLog loses none.
 type Event interface{ IsEvent() }
 
 // MessageDownloaded is the event for a mail that the device is about to store.

@@ -47,6 +47,7 @@ var commandGroups = []struct {
 		newGroupCommand,
 		newSyncCommand,
 		newRunCommand,
+		newRPCCommand,
 		newDeviceCommand,
 		newBackupCommand,
 		newRestoreCommand,

@@ -3,13 +3,14 @@
 package main
 
 import (
-	"fmt"
+	"errors"
 	"go/ast"
 	"go/parser"
 	"go/token"
 	"log"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -29,15 +30,17 @@ func main() {
 
 // generateFiles returns the content of each generated file by its path, which starts with moduleDirectory.
 func generateFiles(moduleDirectory string) (map[string][]byte, error) {
-	types, err := parsePackage(filepath.Join(moduleDirectory, "client", "types"))
-	if err != nil {
-		return nil, err
-	}
-	aliases, err := generateAliases(types)
-	if err != nil {
-		return nil, fmt.Errorf("generate the aliases: %w", err)
-	}
-	return map[string][]byte{filepath.Join(moduleDirectory, "client", "aliases.go"): aliases}, nil
+	types, typesErr := parseFiles(filepath.Join(moduleDirectory, "client/types/*.go"))
+	client, clientErr := parseFiles(filepath.Join(moduleDirectory, "client/*.go"))
+	handlers, handlersErr := parseFiles(filepath.Join(moduleDirectory, "internal/rpc/methods.go"))
+	aliases, aliasesErr := generateAliases(types)
+	eventTypes, eventTypesErr := generateEventTypes(types)
+	declarations, declarationsErr := generateDeclarations(slices.Concat(types, client, handlers))
+	return map[string][]byte{
+		filepath.Join(moduleDirectory, "client/aliases.go"):                       aliases,
+		filepath.Join(moduleDirectory, "internal/client/eventlog/event_types.go"): eventTypes,
+		filepath.Join(moduleDirectory, "internal/rpc/declarations.go"):            declarations,
+	}, errors.Join(typesErr, clientErr, handlersErr, aliasesErr, eventTypesErr, declarationsErr)
 }
 
 // declaration is a top-level declaration with its source text, without its doc comment.
@@ -46,9 +49,9 @@ type declaration struct {
 	source string
 }
 
-// parsePackage returns the declarations of the non-test files in directory, in the order of the file names.
-func parsePackage(directory string) ([]declaration, error) {
-	paths, err := filepath.Glob(filepath.Join(directory, "*.go"))
+// parseFiles returns the declarations of the files that match pattern, except tests and generated files.
+func parseFiles(pattern string) ([]declaration, error) {
+	paths, err := filepath.Glob(pattern)
 	if err != nil {
 		return nil, err
 	}
@@ -64,6 +67,9 @@ func parsePackage(directory string) ([]declaration, error) {
 		file, err := parser.ParseFile(token.NewFileSet(), path, source, parser.ParseComments)
 		if err != nil {
 			return nil, err
+		}
+		if ast.IsGenerated(file) {
+			continue
 		}
 		for _, node := range file.Decls {
 			declarations = append(declarations, declaration{node, string(source[node.Pos()-file.FileStart : node.End()-file.FileStart])})

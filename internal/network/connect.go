@@ -102,7 +102,7 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 		}
 	}
 	if err != nil {
-		return selected, answered, fmt.Errorf("connect to %s (%s): %w", domain, service, err)
+		return selected, answered, &ConnectError{domain, service, err}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -156,5 +156,5 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 	for _, failed := range attempts {
 		failures = append(failures, failed.err)
 	}
-	return selected, answered, fmt.Errorf("connect to %s (%s): %w", domain, service, errors.Join(failures...))
+	return selected, answered, &ConnectError{domain, service, errors.Join(failures...)}
 }

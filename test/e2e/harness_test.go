@@ -51,7 +51,7 @@ func runProgram(t *testing.T, path string, environment []string, arguments ...st
 	return output, fmt.Errorf("vostok %s: %w: %s", strings.Join(arguments, " "), err, stderr.Bytes())
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

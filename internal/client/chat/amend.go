@@ -3,7 +3,6 @@ package chat
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -303,7 +302,7 @@ func (c *Service) EditMessage(ctx context.Context, id int64, text string) error 
 // withdraws it.
 func (c *Service) ReactToMessage(ctx context.Context, id int64, reaction string) error {
 	if reaction = normalizeReaction(reaction); reaction != truncateText(reaction, maxReactionSize) {
-		return fmt.Errorf("reaction must be UTF-8 of at most %d bytes", maxReactionSize)
+		return profile.NewArgumentError("reaction must be UTF-8 of at most %d bytes", maxReactionSize)
 	}
 	return c.sendAmendment(ctx, id, store.KindReaction, reaction)
 }

@@ -27,8 +27,8 @@ var (
 	// ErrNotMember means that the user has left the group or was removed.
 	ErrNotMember = errors.New("you are not a member of the group")
 
-	errGroupFull      = fmt.Errorf("the limit is %d members", MaxGroupMembers)
-	errEmptyGroupName = errors.New("group name is empty")
+	errGroupFull      = profile.NewArgumentError("the limit is %d members", MaxGroupMembers)
+	errEmptyGroupName = profile.NewArgumentError("group name is empty")
 )
 
 func newGroup(state *group.Group) types.Group {
@@ -131,7 +131,7 @@ func (c *Service) FindGroup(query string) (types.Group, error) {
 func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
 	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		if state.HasMember(member) {
-			return "", nil, fmt.Errorf("%s is already a member of %q", member, state.Name)
+			return "", nil, profile.NewArgumentError("%s is already a member of %q", member, state.Name)
 		}
 		if err := c.addMember(tx, state, member, now); err != nil {
 			return "", nil, err
@@ -145,7 +145,7 @@ func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.
 func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
 	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		if !state.HasMember(member) {
-			return "", nil, fmt.Errorf("%s is not a member of %q", member, state.Name)
+			return "", nil, profile.NewArgumentError("%s is not a member of %q", member, state.Name)
 		}
 		state.SetMember(member, true, now)
 		headers := group.BuildMemberHeaders(member, true)

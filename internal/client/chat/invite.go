@@ -88,10 +88,10 @@ func (c *Service) WithdrawInviteLink(groupID string) error {
 func (c *Service) Join(ctx context.Context, text string) (types.Invitation, error) {
 	link, err := invitation.Parse(text)
 	if err != nil {
-		return types.Invitation{}, err
+		return types.Invitation{}, profile.NewArgumentError("%w", err)
 	}
 	if link.Fingerprint == c.Fingerprint() {
-		return types.Invitation{}, errors.New("the invite link is your own")
+		return types.Invitation{}, profile.NewArgumentError("the invite link is your own")
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -116,7 +116,7 @@ func (c *Service) Join(ctx context.Context, text string) (types.Invitation, erro
 		case isContact && (isCurrent || link.IsLegacy):
 			return c.queueJoinRequest(tx, link)
 		case link.IsLegacy:
-			return errors.New("the invite link is from an old app, which needs unencrypted mail: ask for a new link or a vCard")
+			return profile.NewArgumentError("the invite link is from an old app, which needs unencrypted mail: ask for a new link or a vCard")
 		}
 		return tx.PutHandshake(store.Handshake{Token: link.Token, Recipients: slices.Concat(link.Addresses, contact.Addresses), Link: text})
 	})

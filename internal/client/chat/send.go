@@ -29,9 +29,9 @@ var ErrContactBlocked = errors.New("contact is blocked")
 func validateDraft(d types.Draft) error {
 	switch {
 	case (d.Contact == "") == (d.Group == ""):
-		return errors.New("a message needs either a contact or a group")
+		return profile.NewArgumentError("a message needs either a contact or a group")
 	case d.File != nil && len(d.File.Data) > MaxFileSize:
-		return fmt.Errorf("file %q is larger than the limit of %d MiB", d.File.Name, MaxFileSize>>20)
+		return profile.NewArgumentError("file %q is larger than the limit of %d MiB", d.File.Name, MaxFileSize>>20)
 	}
 	return validateText(d.Text, d.File != nil)
 }
@@ -39,11 +39,11 @@ func validateDraft(d types.Draft) error {
 func validateText(text string, mayBeEmpty bool) error {
 	switch {
 	case strings.TrimSpace(text) == "" && !mayBeEmpty:
-		return errors.New("message text is empty")
+		return profile.NewArgumentError("message text is empty")
 	case len(text) > MaxTextSize:
-		return fmt.Errorf("message text has %d bytes; the limit is %d", len(text), MaxTextSize)
+		return profile.NewArgumentError("message text has %d bytes; the limit is %d", len(text), MaxTextSize)
 	case !utf8.ValidString(text):
-		return errors.New("message text is not valid UTF-8")
+		return profile.NewArgumentError("message text is not valid UTF-8")
 	}
 	return nil
 }

@@ -199,10 +199,10 @@ func (c *Service) GetTimer(chat types.Chat) (time.Duration, error) {
 // duration after that device has stored them. A duration of 0 turns the timer off.
 func (c *Service) SetTimer(ctx context.Context, chat types.Chat, duration time.Duration) error {
 	if (chat.Contact == "") == (chat.Group == "") {
-		return errors.New("a chat needs either a contact or a group")
+		return profile.NewArgumentError("a chat needs either a contact or a group")
 	}
 	if duration < 0 || duration%time.Second != 0 || duration/time.Second > math.MaxUint32 {
-		return fmt.Errorf("timer is %v, expected 0 or a whole number of seconds", duration)
+		return profile.NewArgumentError("timer is %v, expected 0 or a whole number of seconds", duration)
 	}
 	row := store.Message{
 		Contact: chat.Contact, Group: chat.Group, Text: fmt.Sprintf("Messages now disappear after %v.", duration),

@@ -64,7 +64,7 @@ func (c *Service) ExportContact() ([]byte, error) {
 func (c *Service) ImportContacts(reader io.Reader) (types.ImportResult, error) {
 	cards, cardErrors, err := vcard.Parse(reader)
 	if err != nil {
-		return types.ImportResult{}, err
+		return types.ImportResult{}, profile.NewArgumentError("%w", err)
 	}
 	result := types.ImportResult{Rejected: cardErrors}
 	err = c.Store.Update(context.Background(), func(tx *store.Tx) error {

@@ -43,7 +43,7 @@ func isBackup(content io.Reader) bool {
 // or an earlier backup. Unlike ExportDevice, it makes no relay keep mail.
 func (c *Service) Backup(ctx context.Context, path, passphrase string) error {
 	if passphrase == "" {
-		return errors.New("the passphrase is empty")
+		return profile.NewArgumentError("the passphrase is empty")
 	}
 	if err := errors.Join(c.Store.CheckOutputPath(path), atomicfile.CheckReplaceable(path, "profile backup", isBackup)); err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/eventlog"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -126,7 +127,7 @@ func (c *Service) Import(ctx context.Context, directory string, linkFile io.Read
 			return "", cmp.Or(err, store.ErrNotExport)
 		}
 		state.PutDevice(account.Device{ID: profile.DeviceID(reservedID.Value), LinkedAt: account.NewTimestamp(c.Clock.Now()), Unlinked: true})
-		return deviceName, tx.DeleteState(linkStateName)
+		return deviceName, errors.Join(tx.DeleteState(linkStateName), eventlog.Disable(tx))
 	})
 }
 
@@ -175,9 +176,9 @@ func (c *Service) RemoveDevice(ctx context.Context, query string) (types.Device,
 	case len(matches) == 0:
 		return types.Device{}, fmt.Errorf("%w: %q", ErrDeviceNotFound, query)
 	case len(matches) > 1:
-		return types.Device{}, fmt.Errorf("%d devices match %q; name one by its ID", len(matches), query)
+		return types.Device{}, profile.NewArgumentError("%d devices match %q; name one by its ID", len(matches), query)
 	case matches[0].Current:
-		return types.Device{}, errors.New("a device cannot remove itself; remove it on another device")
+		return types.Device{}, profile.NewArgumentError("a device cannot remove itself; remove it on another device")
 	}
 	removed := matches[0]
 	err = c.updateDevices(ctx, func(_ *store.Tx, state *account.State) error {

@@ -329,7 +329,7 @@ func ReopenOrders(a *announce.Account) {
 func (c *Service) ForgetAddress(ctx context.Context, text string) error {
 	owner, err := address.Parse(text)
 	if err != nil {
-		return err
+		return profile.NewArgumentError("%w", err)
 	}
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
 		stored, loadErr := records.LoadAccount(tx)

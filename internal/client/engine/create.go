@@ -24,7 +24,7 @@ import (
 func Create(ctx context.Context, directory, relay string, options types.Options) (*Client, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil {
-		return nil, err
+		return nil, profile.NewArgumentError("%w", err)
 	}
 	// The sign-up may spend an invitation, so every local failure must precede it.
 	if err := store.CheckCreatable(ctx, directory); err != nil {

@@ -8,6 +8,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/profile"
 )
 
 // LeaveRelays is SaveMove for only the addresses on the domains in left. It changes nothing if
@@ -15,7 +16,7 @@ import (
 func (c *Service) LeaveRelays(ctx context.Context, left []string, relay string, options types.MoveOptions) (*SavedChange, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil && len(left) > 0 {
-		return nil, err
+		return nil, profile.NewArgumentError("%w", err)
 	}
 	isLeft := func(entry address.Address) bool { return slices.Contains(left, entry.Domain()) }
 	if options.RetireLocator {

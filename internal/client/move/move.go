@@ -31,7 +31,7 @@ import (
 func (c *Service) SaveMove(ctx context.Context, relay string, options types.MoveOptions) (*SavedChange, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil {
-		return nil, err
+		return nil, profile.NewArgumentError("%w", err)
 	}
 	return c.changeList(ctx, options, func(current []address.Address) listEdit {
 		index := slices.IndexFunc(current, func(entry address.Address) bool { return entry.Domain() == domain })
@@ -46,7 +46,7 @@ func (c *Service) SaveMove(ctx context.Context, relay string, options types.Move
 func (c *Service) SaveAddition(ctx context.Context, relay string) (*SavedChange, error) {
 	domain, err := address.ParseRelay(relay)
 	if err != nil {
-		return nil, err
+		return nil, profile.NewArgumentError("%w", err)
 	}
 	return c.changeList(ctx, types.MoveOptions{}, func([]address.Address) listEdit {
 		return listEdit{addedDomain: domain, link: api.SignUpLink(relay)}
@@ -58,7 +58,7 @@ func (c *Service) SaveAddition(ctx context.Context, relay string) (*SavedChange,
 func (c *Service) SaveRemoval(ctx context.Context, text string) (*SavedChange, error) {
 	removed, err := address.Parse(text)
 	if err != nil {
-		return nil, err
+		return nil, profile.NewArgumentError("%w", err)
 	}
 	return c.changeList(ctx, types.MoveOptions{}, func([]address.Address) listEdit {
 		return listEdit{subject: removed, removed: []address.Address{removed}}

@@ -69,7 +69,7 @@ func (p *keyPins) saveUnstored(tx *store.Tx) error {
 func (c *Profile) TrustRelayKey(relay, key string) error {
 	domain, err := address.ParseRelay(relay)
 	if err != nil {
-		return err
+		return NewArgumentError("%w", err)
 	}
 	if !address.IsSelfSigned(domain) {
 		return fmt.Errorf("%s needs a valid certificate; only a relay at an IP address or with a leading underscore can have a self-signed one", domain)

@@ -61,6 +61,9 @@ type Profile struct {
 	currentDeviceID atomic.Pointer[api.ID]
 	// eventMutex is held during Options.OnEvent.
 	eventMutex sync.Mutex
+	// nextEvent is the result of WatchEventLog, or nil.
+	nextEvent      chan struct{}
+	nextEventMutex sync.Mutex
 }
 
 // New returns a Client without a profile.

@@ -39,6 +39,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 var revisions = []func(*Tx) error{
 	migrateSearchIndex,
 	migrateMovedRows,
+	migrateEvents,
 }
 
 // revisionStateName is the state whose Format is the number of applied revisions.

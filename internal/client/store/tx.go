@@ -44,6 +44,9 @@ func (tx *Tx) OnCommit(callback func()) {
 	tx.commitCallbacks = append(tx.commitCallbacks, callback)
 }
 
+// Fail makes every further statement of tx return err, so that tx does not commit.
+func (tx *Tx) Fail(err error) { tx.failure = err }
+
 // rowScanner is the part of sql.Row and sql.Rows that decodes a row.
 type rowScanner interface {
 	Scan(destinations ...any) error

@@ -1,0 +1,18 @@
+package types
+
+// LoggedEvent is an entry of the event log.
+type LoggedEvent struct {
+	// ID grows with each event of the profile, with gaps. It is positive and below 2^53.
+	ID int64 `json:"id"`
+	// Event has the present state of its message, if it concerns one. A message that was deleted
+	// meanwhile has no content, and a MessageDeleted follows.
+	Event Event `json:"event"`
+}
+
+// EventQuery selects entries of the event log.
+type EventQuery struct {
+	// AfterID selects the events after the one with this ID. The default selects all that are unacknowledged.
+	AfterID int64
+	// Limit is the greatest number of events. The default is 100, and the maximum 1,000.
+	Limit int
+}

@@ -1,0 +1,177 @@
+// Package eventlog keeps the events of a profile until a program has acknowledged them.
+//
+// An event is written in the transaction of its change, by whichever process makes that. So no
+// crash separates the two. The log holds no content of messages, which must remain erasable.
+package eventlog
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"sync"
+	"time"
+
+	"example.org/vostok/client/types"
+	"example.org/vostok/internal/client/jsonform"
+	"example.org/vostok/internal/client/store"
+)
+
+// stateName exists while the log is enabled. Its value is the greatest acknowledged ID.
+const (
+	stateName   = "event_log"
+	stateFormat = 1
+)
+
+var (
+	// ErrDisabled means that the profile has no event log.
+	ErrDisabled = errors.New("the event log is not enabled")
+	// ErrNotFound means that an ID is not a position in the log.
+	ErrNotFound = errors.New("no such event")
+)
+
+// Enable starts the log, unless it exists.
+func Enable(tx *store.Tx) error {
+	if _, err := getAcknowledgedID(tx); !errors.Is(err, ErrDisabled) {
+		return err
+	}
+	return putAcknowledgedID(tx, 0)
+}
+
+// Disable deletes the log.
+func Disable(tx *store.Tx) error {
+	return errors.Join(tx.DeleteState(stateName), tx.DeleteEvents(math.MaxInt64))
+}
+
+func getAcknowledgedID(tx *store.Tx) (id int64, err error) {
+	state, found, err := tx.GetState(stateName)
+	if err != nil {
+		return 0, err
+	} else if !found {
+		return 0, ErrDisabled
+	}
+	err = json.Unmarshal(state.Value, &id)
+	return id, err
+}
+
+func putAcknowledgedID(tx *store.Tx, id int64) error {
+	return tx.PutState(stateName, store.State{Format: stateFormat, Value: fmt.Append(nil, id)})
+}
+
+// getIDRange returns the greatest acknowledged ID and the greatest assigned one.
+func getIDRange(tx *store.Tx) (acknowledgedID, lastID int64, err error) {
+	if acknowledgedID, err = getAcknowledgedID(tx); err != nil {
+		return 0, 0, err
+	}
+	lastID, err = tx.GetLastEventID()
+	return acknowledgedID, max(acknowledgedID, lastID), err
+}
+
+// Append stores event, or returns ErrDisabled. Its ID is at least now in Unix milliseconds, so
+// that a profile which is restored from a backup does not assign the IDs of later events again.
+func Append(tx *store.Tx, event types.Event, now time.Time) error {
+	_, lastID, err := getIDRange(tx)
+	if err != nil {
+		return err
+	}
+	if message, hasMessage := getMessage(event); hasMessage {
+		event = setMessage(event, types.Message{
+			ID: message.ID, MessageID: message.MessageID, Contact: message.Contact, Group: message.Group, Outgoing: message.Outgoing,
+			From: message.From, State: message.State, Failure: message.Failure, SentAt: message.SentAt, StoredAt: message.StoredAt,
+		})
+	}
+	body, err := jsonform.Encode(event)
+	if err != nil {
+		return err
+	}
+	return tx.InsertEvent(store.LoggedEvent{ID: max(lastID+1, now.UnixMilli()), Type: jsonform.ToSnakeCase(reflect.TypeOf(event).Name()), Body: body})
+}
+
+// List returns the first limit events after afterID, which is 0 for all that are unacknowledged.
+// completeMessage returns the present state of the message of an event.
+func List(tx *store.Tx, afterID int64, limit int, completeMessage func(types.Message) (types.Message, error)) ([]types.LoggedEvent, error) {
+	acknowledgedID, lastID, err := getIDRange(tx)
+	switch {
+	case err != nil:
+		return nil, err
+	case afterID > lastID:
+		return nil, fmt.Errorf("%w: %d is after the last one, %d", ErrNotFound, afterID, lastID)
+	case afterID != 0 && afterID < acknowledgedID:
+		return nil, fmt.Errorf("%w: the events after %d were acknowledged up to %d", ErrNotFound, afterID, acknowledgedID)
+	}
+	rows, err := tx.ListEvents(afterID, limit)
+	if err != nil {
+		return nil, err
+	}
+	events := make([]types.LoggedEvent, len(rows))
+	for index, row := range rows {
+		event, err := decodeEvent(row)
+		if message, hasMessage := getMessage(event); hasMessage {
+			message, err = completeMessage(message)
+			event = setMessage(event, message)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read event %d: %w", row.ID, err)
+		}
+		events[index] = types.LoggedEvent{ID: row.ID, Event: event}
+	}
+	return events, nil
+}
+
+// Acknowledge deletes the events up to and including id.
+func Acknowledge(tx *store.Tx, id int64) error {
+	acknowledgedID, lastID, err := getIDRange(tx)
+	switch {
+	case err != nil || id <= acknowledgedID:
+		return err
+	case id > lastID:
+		return fmt.Errorf("%w: %d is after the last one, %d", ErrNotFound, id, lastID)
+	}
+	return errors.Join(tx.DeleteEvents(id), putAcknowledgedID(tx, id))
+}
+
+// FindEventType returns the type that has name in its JSON form.
+func FindEventType(name string) (eventType reflect.Type, found bool) {
+	eventType, found = getTypesByName()[name]
+	return eventType, found
+}
+
+var getTypesByName = sync.OnceValue(func() map[string]reflect.Type {
+	typesByName := make(map[string]reflect.Type)
+	for _, eventType := range EventTypes {
+		typesByName[jsonform.ToSnakeCase(eventType.Name())] = eventType
+	}
+	return typesByName
+})
+
+func decodeEvent(row store.LoggedEvent) (types.Event, error) {
+	eventType, found := FindEventType(row.Type)
+	if !found {
+		return nil, fmt.Errorf("unknown type %q", row.Type)
+	}
+	event := reflect.New(eventType).Elem()
+	if err := jsonform.Decode(row.Type, row.Body, event); err != nil {
+		return nil, err
+	}
+	return event.Interface().(types.Event), nil
+}
+
+// messageFieldName is the field of each event that concerns a message.
+const messageFieldName = "Message"
+
+func getMessage(event types.Event) (message types.Message, found bool) {
+	if event != nil {
+		if field := reflect.ValueOf(event).FieldByName(messageFieldName); field.IsValid() {
+			message, found = field.Interface().(types.Message)
+		}
+	}
+	return message, found
+}
+
+func setMessage(event types.Event, message types.Message) types.Event {
+	changed := reflect.New(reflect.TypeOf(event)).Elem()
+	changed.Set(reflect.ValueOf(event))
+	changed.FieldByName(messageFieldName).Set(reflect.ValueOf(message))
+	return changed.Interface().(types.Event)
+}

@@ -1,0 +1,44 @@
+package store
+
+// LoggedEvent is a row of the event log. Package eventlog encodes it.
+type LoggedEvent struct {
+	ID   int64
+	Type string
+	Body []byte
+}
+
+// migrateEvents adds the event log.
+func migrateEvents(tx *Tx) error {
+	return tx.executeScript(`
+CREATE TABLE events (
+	id   INTEGER PRIMARY KEY,
+	type TEXT NOT NULL,
+	body BLOB NOT NULL
+) STRICT;`)
+}
+
+// InsertEvent stores event under its ID.
+func (tx *Tx) InsertEvent(event LoggedEvent) error {
+	_, err := tx.execute("INSERT INTO events (id, type, body) VALUES (?, ?, ?)", event.ID, event.Type, event.Body)
+	return err
+}
+
+// GetLastEventID returns the greatest stored ID, or 0.
+func (tx *Tx) GetLastEventID() (int64, error) {
+	id, _, err := getRow(tx, decodeColumn[int64], "SELECT coalesce(max(id), 0) FROM events")
+	return id, err
+}
+
+// ListEvents returns the first limit events with an ID above afterID.
+func (tx *Tx) ListEvents(afterID int64, limit int) ([]LoggedEvent, error) {
+	return listRows(tx, func(row rowScanner) (event LoggedEvent, err error) {
+		err = row.Scan(&event.ID, &event.Type, &event.Body)
+		return event, err
+	}, "SELECT id, type, body FROM events WHERE id > ? ORDER BY id LIMIT ?", afterID, limit)
+}
+
+// DeleteEvents deletes the events with an ID of at most lastID.
+func (tx *Tx) DeleteEvents(lastID int64) error {
+	_, err := tx.execute("DELETE FROM events WHERE id <= ?", lastID)
+	return err
+}
