@@ -281,6 +281,12 @@ type RestoreOptions = types.RestoreOptions
 //	}
 type LoggedEvent = types.LoggedEvent
 
+// EventsDropped replaces the oldest events of a log that has reached 100,000 unacknowledged ones. No
+// message is lost: ListMessages has them all. Only the event log has this event.
+//
+//	type EventsDropped struct{}
+type EventsDropped = types.EventsDropped
+
 // EventQuery selects entries of the event log.
 //
 //	type EventQuery struct {

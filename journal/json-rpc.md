@@ -13,7 +13,9 @@ happened while it was down. `Options.OnEvent` has the same gap for Go programs.
 
 - The log is off until a program enables it, because nobody would acknowledge the events of a person's profile. Finding out costs one
   query per event: `BenchmarkApplyUpdates/batch=512` went from 676 to 701 allocations. Its CPU time was 507, 445 and 440 µs before, and 483, 451 and 442 µs after, on a loaded machine.
-- It has no limit, which would lose events. It grows by one row per change.
+- It first had no limit, because a limit loses events. But a profile whose program never returns then grew forever, even with
+  disappearing messages. Refusing changes would stop the mail, and disabling the log would lose the recent events too. So beyond
+  100,000 rows a marker replaces the oldest, at the ID of the last one dropped: a reader sees it exactly if it has missed an event.
 - It holds no content. A copy of the text would outlive a deletion or a timer, so the message is read when the event is.
 - An ID is at least the time in milliseconds. With a counter, a restored backup would assign old IDs again, and a program's stored position would skip those events.
 - The program pulls. Pushing needs flow control, and a second thread in the simplest client.

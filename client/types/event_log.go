@@ -9,6 +9,13 @@ type LoggedEvent struct {
 	Event Event `json:"event"`
 }
 
+// EventsDropped replaces the oldest events of a log that has reached 100,000 unacknowledged ones. No
+// message is lost: ListMessages has them all. Only the event log has this event.
+type EventsDropped struct{}
+
+// IsEvent marks the type as an Event.
+func (EventsDropped) IsEvent() {}
+
 // EventQuery selects entries of the event log.
 type EventQuery struct {
 	// AfterID selects the events after the one with this ID. The default selects all that are unacknowledged.

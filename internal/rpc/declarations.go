@@ -222,7 +222,7 @@ var declarations = map[string]declaration{
 		names:   []string{"ctx", "id", "text"},
 	},
 	"Client.EnableEventLog": {
-		comment: "EnableEventLog makes every process that changes the profile store the event of the change with it, until DisableEventLog. A program can then resume after a crash, and miss none. Repeating the call has no effect. The log omits the events that describe no stored change: AutoMovePlanned, ChangeProposed, CopySkipped, MailboxOnline, MessageDownloaded and MessageFetched. A linked device starts without a log.",
+		comment: "EnableEventLog makes every process that changes the profile store the event of the change with it, until DisableEventLog. A program can then resume after a crash, and miss none. Repeating the call has no effect. Beyond 100,000 unacknowledged events, an EventsDropped replaces the oldest. The log omits the events that describe no stored change: AutoMovePlanned, ChangeProposed, CopySkipped, MailboxOnline, MessageDownloaded and MessageFetched. A linked device starts without a log.",
 	},
 	"Client.ExportContact": {
 		comment: "ExportContact returns the user's own vCard, with the current relay list.",
@@ -550,7 +550,7 @@ var declarations = map[string]declaration{
 		comment: "ErrEventLogDisabled means that EnableEventLog was not called for the profile.",
 	},
 	"ErrEventNotFound": {
-		comment: "ErrEventNotFound means that an ID is after the last event, or that later events were acknowledged.",
+		comment: "ErrEventNotFound means that an ID is after the last event, or that later events were acknowledged or not logged.",
 	},
 	"ErrGroupNotFound": {
 		comment: "ErrGroupNotFound means that no group matches a query or an ID.",
@@ -596,6 +596,9 @@ var declarations = map[string]declaration{
 	},
 	"EventQuery.Limit": {
 		comment: "Limit is the greatest number of events. The default is 100, and the maximum 1,000.",
+	},
+	"EventsDropped": {
+		comment: "EventsDropped replaces the oldest events of a log that has reached 100,000 unacknowledged ones. No message is lost: ListMessages has them all. Only the event log has this event.",
 	},
 	"File": {
 		comment: "File is an attachment with its content.",

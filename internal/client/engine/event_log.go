@@ -19,6 +19,11 @@ const (
 	eventPollInterval = 250 * time.Millisecond
 )
 
+// EnableEventLog is the method of package client.
+func (c *Client) EnableEventLog() error {
+	return c.Store.Update(context.Background(), func(tx *store.Tx) error { return eventlog.Enable(tx, c.Clock.Now()) })
+}
+
 // WaitForEvents is the method of package client. It reads the log once even if ctx has ended.
 func (c *Client) WaitForEvents(ctx context.Context, query types.EventQuery) ([]types.LoggedEvent, error) {
 	if query.Limit < 0 || query.Limit > maxEventLimit {

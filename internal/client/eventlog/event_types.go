@@ -17,6 +17,7 @@ var EventTypes = []reflect.Type{
 	reflect.TypeFor[types.MessageFetched](),
 	reflect.TypeFor[types.MailboxOnline](),
 	reflect.TypeFor[types.ContactUpdated](),
+	reflect.TypeFor[types.EventsDropped](),
 	reflect.TypeFor[types.MessageStored](),
 	reflect.TypeFor[types.MessageSynced](),
 	reflect.TypeFor[types.MessageQueued](),

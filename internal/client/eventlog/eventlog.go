@@ -24,6 +24,9 @@ const (
 	stateFormat = 1
 )
 
+// maxEventCount bounds the log of a program that never returns, to about 40 MB. Only tests change it.
+var maxEventCount = 100_000
+
 var (
 	// ErrDisabled means that the profile has no event log.
 	ErrDisabled = errors.New("the event log is not enabled")
@@ -31,12 +34,13 @@ var (
 	ErrNotFound = errors.New("no such event")
 )
 
-// Enable starts the log, unless it exists.
-func Enable(tx *store.Tx) error {
+// Enable starts the log, unless it exists. IDs before now count as acknowledged, so that List
+// refuses a position in an earlier log, after which events are missing.
+func Enable(tx *store.Tx, now time.Time) error {
 	if _, err := getAcknowledgedID(tx); !errors.Is(err, ErrDisabled) {
 		return err
 	}
-	return putAcknowledgedID(tx, 0)
+	return putAcknowledgedID(tx, max(now.UnixMilli()-1, 0))
 }
 
 // Disable deletes the log.
@@ -81,11 +85,33 @@ func Append(tx *store.Tx, event types.Event, now time.Time) error {
 			From: message.From, State: message.State, Failure: message.Failure, SentAt: message.SentAt, StoredAt: message.StoredAt,
 		})
 	}
+	if err := writeEvent(max(lastID+1, now.UnixMilli()), event, tx.InsertEvent); err != nil {
+		return err
+	}
+	return dropOldestEvents(tx)
+}
+
+func writeEvent(id int64, event types.Event, writeRow func(store.LoggedEvent) error) error {
 	body, err := jsonform.Encode(event)
 	if err != nil {
 		return err
 	}
-	return tx.InsertEvent(store.LoggedEvent{ID: max(lastID+1, now.UnixMilli()), Type: jsonform.ToSnakeCase(reflect.TypeOf(event).Name()), Body: body})
+	return writeRow(store.LoggedEvent{ID: id, Type: jsonform.ToSnakeCase(reflect.TypeOf(event).Name()), Body: body})
+}
+
+// dropOldestEvents shortens the log to maxEventCount rows. An EventsDropped takes the ID of the
+// newest dropped event, so exactly the readers that have missed an event get it.
+func dropOldestEvents(tx *store.Tx) error {
+	count, err := tx.CountEvents()
+	if err != nil || count <= maxEventCount {
+		return err
+	}
+	dropped, err := tx.ListEvents(0, count-maxEventCount+1)
+	if err != nil {
+		return err
+	}
+	lastDroppedID := dropped[len(dropped)-1].ID
+	return errors.Join(tx.DeleteEvents(lastDroppedID-1), writeEvent(lastDroppedID, types.EventsDropped{}, tx.ReplaceEvent))
 }
 
 // List returns the first limit events after afterID, which is 0 for all that are unacknowledged.
@@ -98,7 +124,7 @@ func List(tx *store.Tx, afterID int64, limit int, completeMessage func(types.Mes
 	case afterID > lastID:
 		return nil, fmt.Errorf("%w: %d is after the last one, %d", ErrNotFound, afterID, lastID)
 	case afterID != 0 && afterID < acknowledgedID:
-		return nil, fmt.Errorf("%w: the events after %d were acknowledged up to %d", ErrNotFound, afterID, acknowledgedID)
+		return nil, fmt.Errorf("%w: the events after %d, up to %d, were acknowledged or not logged", ErrNotFound, afterID, acknowledgedID)
 	}
 	rows, err := tx.ListEvents(afterID, limit)
 	if err != nil {

@@ -2,6 +2,9 @@ package eventlog
 
 import (
 	"errors"
+	"fmt"
+	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,11 +14,11 @@ import (
 
 func TestIDsGrowWhateverTheClockDoes(t *testing.T) {
 	start := time.UnixMilli(1_000_000)
-	created, err := store.Create(t.Context(), t.TempDir(), func(tx *store.Tx) error {
+	runTransaction(t, func(tx *store.Tx) error {
 		if err := Append(tx, types.ChangeSaved{}, start); !errors.Is(err, ErrDisabled) {
 			t.Errorf("Append before Enable returned %v, expected ErrDisabled", err)
 		}
-		err := Enable(tx)
+		err := Enable(tx, start)
 		for _, step := range []struct {
 			clockOffset time.Duration
 			expectedID  int64
@@ -29,6 +32,61 @@ func TestIDsGrowWhateverTheClockDoes(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestFullLogDropsItsOldestEventsAndSaysSo(t *testing.T) {
+	defer func(original int) { maxEventCount = original }(maxEventCount)
+	maxEventCount = 3
+	runTransaction(t, func(tx *store.Tx) error {
+		err := Enable(tx, time.UnixMilli(1))
+		appendEvents := func(ids ...int64) {
+			for _, id := range ids {
+				err = errors.Join(err, Append(tx, types.ChangeSaved{}, time.UnixMilli(id)))
+			}
+		}
+		expectEvents := func(afterID int64, expected string) {
+			t.Helper()
+			events, listErr := List(tx, afterID, 10, nil)
+			var actual []string
+			for _, logged := range events {
+				actual = append(actual, fmt.Sprint(logged.ID, " ", reflect.TypeOf(logged.Event).Name()))
+			}
+			if listErr != nil || strings.Join(actual, ", ") != expected {
+				t.Errorf("events after %d are %q with error %v, expected %q", afterID, actual, listErr, expected)
+			}
+		}
+		appendEvents(10, 20, 30)
+		expectEvents(0, "10 ChangeSaved, 20 ChangeSaved, 30 ChangeSaved")
+		appendEvents(40, 50)
+		expectEvents(0, "30 EventsDropped, 40 ChangeSaved, 50 ChangeSaved")
+		expectEvents(20, "30 EventsDropped, 40 ChangeSaved, 50 ChangeSaved")
+		expectEvents(30, "40 ChangeSaved, 50 ChangeSaved")
+		err = errors.Join(err, Acknowledge(tx, 20))
+		expectEvents(0, "30 EventsDropped, 40 ChangeSaved, 50 ChangeSaved")
+		err = errors.Join(err, Acknowledge(tx, 40))
+		appendEvents(60, 70)
+		expectEvents(0, "50 ChangeSaved, 60 ChangeSaved, 70 ChangeSaved")
+		return err
+	})
+}
+
+func TestPositionInAnEarlierLogIsRefused(t *testing.T) {
+	runTransaction(t, func(tx *store.Tx) error {
+		err := errors.Join(
+			Enable(tx, time.UnixMilli(1)), Append(tx, types.ChangeSaved{}, time.UnixMilli(10)), Disable(tx),
+			Enable(tx, time.UnixMilli(20)), Append(tx, types.ChangeSaved{}, time.UnixMilli(30)),
+		)
+		if events, err := List(tx, 10, 10, nil); !errors.Is(err, ErrNotFound) {
+			t.Errorf("events after 10 are %+v with error %v, expected ErrNotFound", events, err)
+		}
+		return err
+	})
+}
+
+// runTransaction calls body on a new store.
+func runTransaction(t *testing.T, body func(*store.Tx) error) {
+	t.Helper()
+	created, err := store.Create(t.Context(), t.TempDir(), body)
 	if err != nil {
 		t.Fatal(err)
 	}

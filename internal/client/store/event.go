@@ -11,16 +11,31 @@ type LoggedEvent struct {
 func migrateEvents(tx *Tx) error {
 	return tx.executeScript(`
 CREATE TABLE events (
-	id   INTEGER PRIMARY KEY,
-	type TEXT NOT NULL,
-	body BLOB NOT NULL
+	id       INTEGER PRIMARY KEY,
+	sequence INTEGER NOT NULL, -- consecutive, so that two rows give the count
+	type     TEXT NOT NULL,
+	body     BLOB NOT NULL
 ) STRICT;`)
 }
 
-// InsertEvent stores event under its ID.
+// InsertEvent stores event, whose ID is above all stored ones.
 func (tx *Tx) InsertEvent(event LoggedEvent) error {
-	_, err := tx.execute("INSERT INTO events (id, type, body) VALUES (?, ?, ?)", event.ID, event.Type, event.Body)
+	_, err := tx.execute(`INSERT INTO events (id, sequence, type, body)
+		VALUES (?, coalesce((SELECT sequence FROM events ORDER BY id DESC LIMIT 1), 0) + 1, ?, ?)`, event.ID, event.Type, event.Body)
 	return err
+}
+
+// ReplaceEvent sets the type and the body of the stored event that has the ID of event.
+func (tx *Tx) ReplaceEvent(event LoggedEvent) error {
+	_, err := tx.execute("UPDATE events SET type = ?, body = ? WHERE id = ?", event.Type, event.Body, event.ID)
+	return err
+}
+
+// CountEvents returns the number of stored events, without a scan.
+func (tx *Tx) CountEvents() (int, error) {
+	count, _, err := getRow(tx, decodeColumn[int], `SELECT coalesce(
+		(SELECT sequence FROM events ORDER BY id DESC LIMIT 1) - (SELECT sequence FROM events ORDER BY id LIMIT 1) + 1, 0)`)
+	return count, err
 }
 
 // GetLastEventID returns the greatest stored ID, or 0.

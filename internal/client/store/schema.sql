@@ -50,9 +50,10 @@ CREATE TABLE domains (
 	lineage BLOB NOT NULL
 ) STRICT, WITHOUT ROWID;
 CREATE TABLE events (
-	id   INTEGER PRIMARY KEY,
-	type TEXT NOT NULL,
-	body BLOB NOT NULL
+	id       INTEGER PRIMARY KEY,
+	sequence INTEGER NOT NULL, -- consecutive, so that two rows give the count
+	type     TEXT NOT NULL,
+	body     BLOB NOT NULL
 ) STRICT;
 CREATE TABLE groups (
 	id    TEXT PRIMARY KEY,
