@@ -12,3 +12,5 @@ write without effect. The cache of verified signatures and row version 2 are gon
 **Test.** `TestForgedFirstRecordIsRefused`.
 
 **Cost.** One signature check for each write again; not measured.
+
+**Replaced** by one check on the relay of the device; see [move-requests.md](../move-requests.md#signatures).

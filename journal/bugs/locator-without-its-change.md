@@ -15,7 +15,7 @@ and writes to a mailbox that nobody fetches. In the seed, the devices found the 
 
 After a crash between the save and that write, contacts find the user only once a device returns.
 
-**Replaced** by a conditional write and a stored proposal, which cost neither; see [arrival.md](../arrival.md).
+**Replaced** by a conditional write and a stored proposal, which cost neither; see [move-requests.md](../move-requests.md#the-locator).
 
 **A regression,** found by an independent tester (a model), who also showed the original loss on real processes. The later write honoured a backoff from before the change, of up to a day,
 so two users who left a dead relay did not find each other. The pass after a change is now forced (`TestMoveWritesTheLocatorDespiteABackoff`).

@@ -1,5 +1,5 @@
 // Package eddsa verifies Ed25519 signatures (RFC 8032) in half the CPU time of crypto/ed25519,
-// and accepts the same ones; see journal/arrival.md.
+// and accepts the same ones; see journal/move-requests.md.
 package eddsa
 
 import "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
