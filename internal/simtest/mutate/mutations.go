@@ -122,7 +122,7 @@ var mutations = []mutation{
 	}},
 	{"standby-ignores-progress", "no_repeats", "mutation-two-addresses", []edit{
 		{"relay/holder/lease.go", "r.known.delivered = r.known.delivered.Union(opened.progress.Delivered)", "if !MUTANT { OLD }"},
-		{"relay/holder/precheck.go", "stored = append(stored, tags[index])", "if !MUTANT { OLD }"},
+		{"relay/holder/precheck.go", "stored[t] = append(stored[t], tag)", "if !MUTANT { OLD }"},
 	}},
 
 	{"blocked-contact-updated", "privacy", "mutation-move", []edit{
