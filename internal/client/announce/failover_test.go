@@ -109,3 +109,19 @@ func TestNewAddressBesideAKeptOneWaitsForTheFormerOne(t *testing.T) {
 		t.Errorf("the uploads are %+v, expected none", steps)
 	}
 }
+
+// The set would get a random session key, and its upload to a further holder the derived one.
+func TestSetIsNoAdditionToAnUploadWithoutRecipients(t *testing.T) {
+	contact, _ := newMovedContact("first")
+	for name, test := range map[string]struct {
+		listed     api.UploadStatus
+		isAddition bool
+	}{
+		"only skipped addresses": {api.UploadStatus{Skip: release.TagSet{supersededTag}}, false},
+		"another contact":        {api.UploadStatus{Delivered: release.TagSet{1}}, true},
+	} {
+		if plan := newFailover(t, &test.listed, SkipList{}).planUploads(contact); len(plan.Recipients) != 1 || plan.IsAddition != test.isAddition {
+			t.Errorf("%s: the plan is %+v, expected one recipient and IsAddition = %t", name, plan, test.isAddition)
+		}
+	}
+}

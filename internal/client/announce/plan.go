@@ -184,8 +184,8 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 		}
 		plan.Steps, missing = append(plan.Steps, step), missing.Union(step.Missing)
 	}
-	// An upload that has expired no longer shows whom it had.
-	plan.IsAddition = e.IsConfirmed && !a.HaveUploadsExpired(now) && !slices.ContainsFunc(missing, e.Offered.Contains)
+	// An upload that has expired no longer shows whom it had, and one without recipients is not the set.
+	plan.IsAddition = e.IsConfirmed && len(e.Offered)+len(e.Delivered) > 0 && !a.HaveUploadsExpired(now) && !slices.ContainsFunc(missing, e.Offered.Contains)
 	plan.Recipients = assessment.ListRecipients(missing)
 	if slices.ContainsFunc(missing, func(tag release.Tag) bool { return !assessment.book.known.Contains(tag) }) {
 		plan.Sources = sources
