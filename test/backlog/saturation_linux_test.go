@@ -45,7 +45,7 @@ const (
 
 // BenchmarkSaturation measures the peak throughput of a three-node relay with one core per node, and
 // then offers it saturationFactor times as much. Meanwhile quiet accounts chat in both directions
-// on open connections, and send from new connections. Run it with -benchtime 1x. VOSTOK_TEST_BINARY
+// on open connections, and send from new connections. Run it with -benchtime 1x on 10 idle cores. VOSTOK_TEST_BINARY
 // selects another build, and PROFILE_DIR receives CPU profiles of the overload.
 func BenchmarkSaturation(b *testing.B) {
 	b.Run("movers", func(b *testing.B) {
@@ -220,18 +220,17 @@ func (r *saturationRun) offerAtRate(ctx context.Context, rate float64, work work
 
 // saturationSample is the state of a run. servedCount leaves out the chat that is still queued.
 type saturationSample struct {
-	at                      time.Time
-	servedCount, cpuSeconds float64
-	term                    uint64
+	at          time.Time
+	servedCount float64
+	nodes       []localnet.NodeUsage
+	term        uint64
 }
 
 func (r *saturationRun) takeSample(countsQueues bool) saturationSample {
 	sample := saturationSample{at: time.Now(), servedCount: float64(r.completedCount.Load())}
 	usage, err := r.processes.MeasureUsage()
 	requireNoError(r.b, err)
-	for _, node := range usage.Nodes[:relay.NodeCount] {
-		sample.cpuSeconds += node.CPUSeconds
-	}
+	sample.nodes = usage.Nodes[:relay.NodeCount]
 	var mutex sync.Mutex
 	requireNoError(r.b, r.processes.VisitStatus(r.b.Context(), func(status relay.Status) {
 		mutex.Lock()
@@ -298,7 +297,11 @@ func (r *saturationRun) measurePhase(phase string, offer offerFunc) float64 {
 	servedCount := last.servedCount - first.servedCount
 	rate := servedCount / last.at.Sub(first.at).Seconds()
 	r.b.ReportMetric(rate, phase+"/s")
-	r.b.ReportMetric(servedCount/(last.cpuSeconds-first.cpuSeconds), phase+"/CPU-s")
+	var leaderSeconds float64
+	for index, node := range last.nodes {
+		leaderSeconds = max(leaderSeconds, node.CPUSeconds-first.nodes[index].CPUSeconds)
+	}
+	r.b.ReportMetric(servedCount/leaderSeconds, phase+"/leader-CPU-s")
 	r.electionCount += last.term - initial.term
 	return rate
 }

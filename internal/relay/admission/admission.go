@@ -17,6 +17,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/ratelimit"
@@ -62,13 +63,15 @@ type Gate struct {
 	failedLogins  *ratelimit.Limiter[budget.Owner]
 	uploads       *budget.Budget
 	processors    processorQueue
-	// inputs is the lane of processors for the connections that have logged in.
-	inputs       lane
-	computations *budget.Budget
-	work         *ratelimit.Limiter[budget.Owner]
-	freeWork     *ratelimit.Limiter[budget.Owner]
-	sharedWork   *ratelimit.Limiter[struct{}]
-	connections  connectionTable
+	// The lanes of processors: for the connections that have logged in, and for handshakes by port.
+	handshakes     [network.SubmissionSTARTTLS + 1]lane
+	linkHandshakes lane
+	inputs         lane
+	computations   *budget.Budget
+	work           *ratelimit.Limiter[budget.Owner]
+	freeWork       *ratelimit.Limiter[budget.Owner]
+	sharedWork     *ratelimit.Limiter[struct{}]
+	connections    connectionTable
 
 	refusedConnections, refusedLogins, refusedSignUps atomic.Uint64
 	// overloadedAt is when the limit on connections last affected a client, or nil.

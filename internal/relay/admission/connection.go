@@ -1,13 +1,16 @@
 package admission
 
 import (
+	"bytes"
 	"container/list"
 	"context"
 	"io"
 	"net"
 	"sync/atomic"
 
+	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/budget"
+	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/stack"
 )
 
@@ -24,8 +27,9 @@ const (
 // connection is a connection that LimitListener has accepted.
 type connection struct {
 	net.Conn
-	gate   *Gate
-	origin origin
+	gate    *Gate
+	service network.Service
+	origin  origin
 	// group, the elements and the two flags are guarded by the mutex of the table.
 	group                                *connectionGroup
 	element, idleElement, reserveElement *list.Element
@@ -93,6 +97,10 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	count, err := c.readMetered(buffer)
 	if count > 0 && c.isGated.Load() {
 		c.admitInput(count, count < len(buffer))
+	} else if count >= minHelloBytes && c.service.HasImplicitTLS() && c.input.admittedAt.IsZero() {
+		if err := c.admitHandshake(bytes.Contains(buffer[:count], []byte(peer.Protocol))); err != nil {
+			return 0, err
+		}
 	}
 	return count, err
 }

@@ -45,7 +45,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		accepted := &connection{Conn: socket, gate: l.gate, origin: l.gate.identifyClient(socket.RemoteAddr().String())}
+		accepted := &connection{Conn: socket, gate: l.gate, service: l.service, origin: l.gate.identifyClient(socket.RemoteAddr().String())}
 		accepted.origin.connection = accepted
 		evicted, reason := l.gate.connections.add(accepted, l.gate.limits.Load().ConnectionsPerClient)
 		if evicted != nil {

@@ -102,7 +102,7 @@ func TestQuietConnectionOvertakesBusyOnes(t *testing.T) {
 			synctest.Wait()
 		}
 		busy, quiet := newConnection(gate, "192.0.2.1"), newConnection(gate, "192.0.2.2")
-		for range maxPriorityInputs {
+		for range maxQuietInputs {
 			startInput(busy)
 			startInput(quiet)
 			resume()

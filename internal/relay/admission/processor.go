@@ -21,11 +21,14 @@ const (
 	// A lane that has had waiters for maxBurstDuration keeps only maxStandingHandshakes. Those are served
 	// before their clients try other nodes or give up.
 	maxBurstDuration, maxStandingHandshakes = time.Second, 128
-	// A turn serves one handshake, or a few inputs. The first inputs of a connection count for
-	// little, so that the work of admitted connections is done before more are admitted.
-	turnCost, inputCost, firstInputCost = 64, 16, 1
-	// A connection that has been quiet for a round, or at least minQuietTime, has priority for maxPriorityInputs inputs.
-	maxPriorityInputs, minQuietTime = 16, 200 * time.Millisecond
+	// A turn serves one handshake, or a few inputs. The first firstInputCount inputs of a connection count
+	// for little, so that the work of admitted connections is done before more are admitted.
+	turnCost, inputCost, firstInputCost, firstInputCount = 16, 4, 1, 16
+	// Those have priority until newConnectionAge. So have maxQuietInputs of a connection that was quiet for
+	// a round, or at least for minQuietTime.
+	newConnectionAge, maxQuietInputs, minQuietTime = time.Second, 3, 200 * time.Millisecond
+	// A shorter first read is a probe, or only the start of a ClientHello.
+	minHelloBytes = 256
 	// maxInputBytes of a continuous transfer count as one input.
 	maxInputBytes = 64 << 10
 )
@@ -53,7 +56,7 @@ type processorQueue struct {
 // lane has the waiters for one kind of work. It serves priority and then backlog, each in order of arrival.
 type lane struct {
 	priority, backlog list.List
-	// priorityClients is nil for the lane of inputs. A client has priority for one handshake at a time.
+	// priorityClients has the clients of the handshakes in priority, of which each has one at most.
 	priorityClients map[budget.Owner]bool
 	// busySince is when the lane was last empty.
 	busySince time.Time
@@ -118,8 +121,6 @@ func (q *processorQueue) grantTurn() {
 	next.decision <- true
 }
 
-func newHandshakeLane() *lane { return &lane{priorityClients: map[budget.Owner]bool{}} }
-
 func (l *lane) countWaiters() int { return l.priority.Len() + l.backlog.Len() }
 
 func (l *lane) addWaiter(client budget.Owner, cost int, hasPriority bool) *waiter {
@@ -137,6 +138,9 @@ func (l *lane) addWaiter(client budget.Owner, cost int, hasPriority bool) *waite
 
 // addHandshake refuses the oldest waiters of a lane that is too long for more than a burst.
 func (l *lane) addHandshake(client budget.Owner) *waiter {
+	if l.priorityClients == nil {
+		l.priorityClients = map[budget.Owner]bool{}
+	}
 	added := l.addWaiter(client, turnCost, !l.priorityClients[client])
 	l.priorityClients[client] = true
 	for l.countWaiters() > maxStandingHandshakes && added.arrivedAt.Sub(l.busySince) > maxBurstDuration {
@@ -161,6 +165,8 @@ func (l *lane) takeWaiter(queues ...*list.List) *waiter {
 
 // inputState is the part of a connection that only its reader uses.
 type inputState struct {
+	// admittedAt is when the handshake had its turn, or zero.
+	admittedAt time.Time
 	// byteCount is the size of the current input, or 0 if the last read has emptied the socket.
 	byteCount int
 	// lastAt is the end of the last wait for a turn, and count the number of waits since the connection was quiet.
@@ -180,10 +186,8 @@ func (c *connection) admitInput(count int, isComplete bool) {
 	if !isNew {
 		return
 	}
-	hasWaited, cost := false, inputCost
-	if state.totalCount++; state.totalCount <= maxPriorityInputs {
-		cost = firstInputCost
-	}
+	state.totalCount++
+	hasWaited := false
 	c.gate.processors.waitForTurn(inputs, func() *waiter {
 		// A round lasts from the arrival of the oldest waiter in the backlog.
 		quietSince := time.Now().Add(-minQuietTime)
@@ -194,31 +198,45 @@ func (c *connection) admitInput(count int, isComplete bool) {
 			state.count = 1
 		}
 		hasWaited = true
-		return inputs.addWaiter(c.origin.client, cost, state.count <= maxPriorityInputs)
+		if state.totalCount > firstInputCount {
+			return inputs.addWaiter(c.origin.client, inputCost, state.count <= maxQuietInputs)
+		}
+		return inputs.addWaiter(c.origin.client, firstInputCost, state.count <= maxQuietInputs || time.Since(state.admittedAt) < newConnectionAge)
 	})
 	if hasWaited {
 		state.lastAt = time.Now()
 	}
 }
 
-// LimitHandshakes returns config with the processorQueue before the key exchange and the signature. Each
-// result has one lane for links and one for other connections.
+// admitHandshake waits for the turn of a ClientHello, unless it has had one. After a refusal the connection is closed.
+func (c *connection) admitHandshake(isLink bool) error {
+	if c.input.admittedAt.IsZero() {
+		own := &c.gate.handshakes[c.service]
+		if isLink {
+			own = &c.gate.linkHandshakes
+		}
+		if !c.gate.processors.waitForTurn(own, func() *waiter { return own.addHandshake(c.origin.client) }) {
+			c.gate.refusedConnections.Add(1)
+			shedCount.Add(1)
+			network.SendOverloadAlert(c)
+			c.Close()
+		}
+		c.input.admittedAt = time.Now()
+	}
+	if c.isClosed.Load() {
+		return net.ErrClosed
+	}
+	return nil
+}
+
+// LimitHandshakes returns config with the processorQueue before the key exchange and the signature. Most
+// handshakes have had their turn at their first read, where a refusal saves the parsing too.
 func (g *Gate) LimitHandshakes(config *tls.Config) *tls.Config {
-	limited, clientLane, linkLane := config.Clone(), newHandshakeLane(), newHandshakeLane()
+	limited := config.Clone()
 	limited.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if accepted := findConnection(hello.Conn); accepted != nil {
-			own := clientLane
-			if slices.Contains(hello.SupportedProtos, peer.Protocol) {
-				own = linkLane
-			}
-			if !g.processors.waitForTurn(own, func() *waiter { return own.addHandshake(accepted.origin.client) }) {
-				g.refusedConnections.Add(1)
-				shedCount.Add(1)
-				network.SendOverloadAlert(accepted)
-				accepted.Close()
-			}
-			if accepted.isClosed.Load() {
-				return nil, net.ErrClosed
+			if err := accepted.admitHandshake(slices.Contains(hello.SupportedProtos, peer.Protocol)); err != nil {
+				return nil, err
 			}
 		}
 		if handshakeCount.Add(1); config.GetConfigForClient == nil {

@@ -3,6 +3,7 @@ package httpd
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"time"
 
@@ -48,7 +49,10 @@ func (l *tlsListener) completeHandshake(secured *tls.Conn) {
 	stack.Grow()
 	var stream net.Conn = secured
 	_ = secured.SetDeadline(time.Now().Add(handshakeTimeout)) // It fails only if the handshake does.
-	if secured.HandshakeContext(l.ctx) == nil && secured.SetDeadline(time.Time{}) == nil {
+	if err := secured.HandshakeContext(l.ctx); errors.Is(err, net.ErrClosed) { // The relay has refused it.
+		secured.NetConn().Close()
+		return
+	} else if err == nil && secured.SetDeadline(time.Time{}) == nil {
 		if protocol := secured.ConnectionState().NegotiatedProtocol; protocol == "" || protocol == "http/1.1" {
 			stream = admission.MeterHeaderFields(secured)
 		}
