@@ -99,6 +99,10 @@ func TestThreeNodesShareAndRenewAnACMECertificate(t *testing.T) {
 		return serial
 	}
 	issued := waitForSerial("")
+	relays.WaitUntil("the relay survives the loss of its leader", func() bool {
+		status, err := nodes[0].GetStatus(t.Context())
+		return err == nil && status.Cluster.IsRedundant()
+	})
 	leaderIndex := slices.IndexFunc(nodes, isLeader)
 	running.Store(new(slices.Delete(slices.Clone(nodes), leaderIndex, leaderIndex+1)))
 	requireNoError(t, nodes[leaderIndex].Close())
