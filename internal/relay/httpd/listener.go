@@ -48,7 +48,7 @@ func NewListener(socket net.Listener, config *tls.Config) net.Listener {
 func (l *tlsListener) completeHandshake(secured *tls.Conn) {
 	stack.Grow()
 	var stream net.Conn = secured
-	_ = secured.SetDeadline(time.Now().Add(handshakeTimeout)) // It fails only if the handshake does.
+	_ = secured.SetDeadline(time.Now().Add(handshakeTimeout))                  // It fails only if the handshake does.
 	if err := secured.HandshakeContext(l.ctx); errors.Is(err, net.ErrClosed) { // The relay has refused it.
 		secured.NetConn().Close()
 		return
