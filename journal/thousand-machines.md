@@ -37,3 +37,7 @@ These count from boot, so the idle time includes the start. The four machines th
 **Wrong guess:** that lost machines were the risk. The rehearsals tested losses at a five-hundredth of the load, and none overloaded a relay. The run on 36 machines had 5 cores for each large node, and never crossed the threshold.
 
 `scenarios/surge-overload` reproduces the collapse on one machine, with real clients: at `5f25b065`, 270 movers per second on one core finished about 10 per second.
+
+## Second run
+
+The question is the same, now with [admission under overload](overload.md) and a cheaper move. The user machines have 2 cores, which the remaining budget pays for, and seed the movers before the start.
