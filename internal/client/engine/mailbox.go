@@ -55,8 +55,12 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	if err != nil {
 		return nil, err
 	}
+	cursor := &progress.Stored.UID
+	if c.checkMailFits(mailbox.Address) != nil {
+		cursor = nil // fetchNewMail reports the error.
+	}
 	mark := c.Clock.Mark()
-	session, err := fetch.Dial(ctx, c.Network, mailbox.Address, mailbox.Password)
+	session, err := fetch.DialAndPrefetch(ctx, c.Network, mailbox.Address, mailbox.Password, cursor)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,8 @@ type command struct {
 	// continued is closed at the server's continuation request, and done after err is set.
 	continued, done chan struct{}
 	err             error
+	// completion is the text of the tagged response.
+	completion string
 	// isWaiting is set from a continuation request until the client goes on. The server then
 	// owes nothing.
 	isWaiting bool
@@ -108,6 +110,7 @@ func (c *connection) dispatch(next response) error {
 			code, _ := cutCode(next.text)
 			subject.err = &statusError{code: code, text: next.text}
 		}
+		subject.completion = next.text
 		close(subject.done)
 	}
 	return err
@@ -168,9 +171,16 @@ func (c *connection) getIdleTime() time.Duration {
 	return time.Since(c.sentAt)
 }
 
-// run sends commands in one write, and returns the first error once all are complete. A literal
-// needs LITERAL+ (RFC 7888).
+// run sends commands, and returns the first error once all are complete.
 func (c *connection) run(ctx context.Context, commands ...*command) error {
+	if err := c.send(ctx, commands...); err != nil {
+		return err
+	}
+	return c.waitForAll(ctx, commands...)
+}
+
+// send sends commands in one write. A literal needs LITERAL+ (RFC 7888).
+func (c *connection) send(ctx context.Context, commands ...*command) error {
 	release, err := c.acquireWriter(ctx)
 	if err != nil {
 		return err
@@ -185,6 +195,10 @@ func (c *connection) run(ctx context.Context, commands ...*command) error {
 	}
 	c.write(ctx, output)
 	release()
+	return nil
+}
+
+func (c *connection) waitForAll(ctx context.Context, commands ...*command) (err error) {
 	for _, sent := range commands {
 		if waitErr := c.wait(ctx, sent); err == nil {
 			err = waitErr

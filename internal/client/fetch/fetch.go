@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/internal/format/mailbatch"
 	"example.org/vostok/internal/format/pgpmime"
 )
 
@@ -23,7 +24,7 @@ const (
 	maxBatchMessages = 512
 	maxBatchSize     = 4 << 20
 	// maxSmallSize is the greatest size of a message that shares its batch with others.
-	maxSmallSize = 256 << 10
+	maxSmallSize = mailbatch.MaxMessageBytes
 	// maxListedCount bounds the messages that await their download.
 	maxListedCount = 1 << 21
 	// pageSize is the number of UIDs that one command lists in a mailbox with more messages.
@@ -103,14 +104,20 @@ func (l *listing) add(data fetchData) error {
 	return nil
 }
 
-// download returns the items, one of which is a body, of each of uids that still exists.
-func (s *Session) download(ctx context.Context, uids []uint32, items string) (map[uint32]fetchData, error) {
+// download is a command for items, one of which is a body, of each of uids.
+type download struct {
+	command
+	uids  []uint32
+	found map[uint32]fetchData
+}
+
+func (s *Session) newDownload(uids []uint32, items string) *download {
 	texts, found := make([]string, len(uids)), make(map[uint32]fetchData)
 	for index, uid := range uids {
 		texts[index] = strconv.FormatUint(uint64(uid), 10)
 	}
 	allowance := 2 * MaxMessageSize
-	request := &command{text: "UID FETCH " + strings.Join(texts, ",") + " (UID " + items + ")", onData: func(next response) bool {
+	return &download{command{text: "UID FETCH " + strings.Join(texts, ",") + " (UID " + items + ")", onData: func(next response) bool {
 		_, rest := cutValue(next.text)
 		keyword, list := cutValue(rest)
 		if !strings.EqualFold(keyword, "FETCH") {
@@ -125,23 +132,35 @@ func (s *Session) download(ctx context.Context, uids []uint32, items string) (ma
 		}
 		found[data.UID] = data
 		return true
-	}}
-	err := s.connection.run(ctx, request)
+	}}, uids, found}
+}
+
+func (s *Session) newPrefixDownload(uid uint32, size int) *download {
+	return s.newDownload([]uint32{uid}, fmt.Sprintf("INTERNALDATE BODY.PEEK[]<0.%d>", size))
+}
+
+// runDownload sends request unless the login has, and returns the items of each message that still exists.
+func (s *Session) runDownload(ctx context.Context, request *download) (_ map[uint32]fetchData, err error) {
+	if request == s.cursorDownload {
+		s.cursorDownload, err = nil, s.connection.wait(ctx, &request.command)
+	} else {
+		err = s.connection.run(ctx, &request.command)
+	}
 	if _, isStatus := errors.AsType[*statusError](err); err != nil && !isStatus {
 		return nil, fmt.Errorf("IMAP fetch: %w", err) // The reader may still write to found.
 	} else if err != nil && !hasCode(err, "EXPUNGEISSUED") {
-		return found, fmt.Errorf("IMAP fetch: %w", err)
+		return request.found, fmt.Errorf("IMAP fetch: %w", err)
 	}
-	return found, nil
+	return request.found, nil
 }
 
-// downloadPrefix returns the first size bytes of the message with the given UID.
-func (s *Session) downloadPrefix(ctx context.Context, uid uint32, size int) (message Message, exists bool, err error) {
-	found, err := s.download(ctx, []uint32{uid}, fmt.Sprintf("INTERNALDATE BODY.PEEK[]<0.%d>", size))
+// downloadPrefix returns the result of a request from newPrefixDownload.
+func (s *Session) downloadPrefix(ctx context.Context, request *download) (message Message, exists bool, err error) {
+	found, err := s.runDownload(ctx, request)
 	if hasCode(err, "CORRUPTION") {
 		return Message{}, true, nil
 	}
-	data, exists := found[uid]
+	data, exists := found[request.uids[0]]
 	return Message{ArrivedAt: data.ArrivedAt, prefix: data.Raw}, exists, err
 }
 
@@ -152,7 +171,11 @@ func (s *Session) CheckCursor(ctx context.Context, uidValidity, uid uint32, dige
 	if uidNext := readLocked(s, &s.uidNext); uidValidity != s.UIDValidity() || (uidNext != 0 && uid >= uidNext) {
 		return false, nil
 	}
-	message, exists, err := s.downloadPrefix(ctx, uid, digestPrefixSize)
+	request := s.cursorDownload
+	if request == nil || request.uids[0] != uid {
+		request = s.newPrefixDownload(uid, digestPrefixSize)
+	}
+	message, exists, err := s.downloadPrefix(ctx, request)
 	actual := message.ComputeDigest()
 	// Earlier releases stored the digest without the arrival.
 	withoutArrival, _, _ := strings.Cut(actual, "@")
@@ -161,20 +184,24 @@ func (s *Session) CheckCursor(ctx context.Context, uidValidity, uid uint32, dige
 	return !exists || digest == actual || digest == withoutArrival, err
 }
 
+// getMaxNewCount returns how many messages there can be above afterUID, which UIDNEXT shows just after SELECT.
+func (s *Session) getMaxNewCount(afterUID uint32) (maxCount int64, isCounted bool) {
+	uidNext := readLocked(s, &s.uidNext)
+	return int64(uidNext) - int64(afterUID) - 1, !s.hasFetched && len(s.newMail) == 0 && uidNext != 0
+}
+
 // listNewMessages returns the messages above afterUID and up to lastUID in order, some with
 // their content.
 func (s *Session) listNewMessages(ctx context.Context, afterUID, lastUID uint32) ([]fetchData, error) {
-	isAnnounced, uidNext := len(s.newMail) > 0, readLocked(s, &s.uidNext)
+	maxCount, isCounted := s.getMaxNewCount(afterUID)
 	s.clearNewMail()
-	// Just after SELECT, UIDNEXT says how much there can be.
-	isCounted := !s.hasFetched && !isAnnounced && uidNext != 0
 	s.hasFetched = true
-	if !s.isPushed && afterUID != math.MaxUint32 && (!isCounted || uidNext > afterUID+1) {
+	if !s.isPushed && afterUID != math.MaxUint32 && (!isCounted || maxCount > 0) {
 		items := "UID INTERNALDATE RFC822.SIZE"
 		if s.usesKeyword() {
 			items += " FLAGS"
 		}
-		if lastUID == math.MaxUint32 && (!isCounted || uidNext-afterUID <= maxBatchMessages) {
+		if lastUID == math.MaxUint32 && (!isCounted || maxCount < maxBatchMessages) {
 			items += fmt.Sprintf(" BODY.PEEK[]<0.%d>", maxSmallSize+1)
 		}
 		// With "*" as the upper bound, the server would send its last message again whenever
@@ -188,13 +215,18 @@ func (s *Session) listNewMessages(ctx context.Context, afterUID, lastUID uint32)
 			return nil, fmt.Errorf("IMAP fetch: %w", err)
 		}
 	}
+	return s.takeListing(afterUID), nil
+}
+
+// takeListing empties the listing, and returns its messages above afterUID in order.
+func (s *Session) takeListing(afterUID uint32) []fetchData {
 	s.mutex.Lock()
 	entries := s.listing.entries
 	s.listing.entries, s.listing.bodySize = nil, 0
 	s.mutex.Unlock()
 	slices.SortStableFunc(entries, func(first, second fetchData) int { return cmp.Compare(first.UID, second.UID) })
 	entries = slices.CompactFunc(entries, func(first, second fetchData) bool { return first.UID == second.UID })
-	return slices.DeleteFunc(entries, func(entry fetchData) bool { return entry.UID <= afterUID }), nil
+	return slices.DeleteFunc(entries, func(entry fetchData) bool { return entry.UID <= afterUID })
 }
 
 // Fetch passes every message with a UID above afterUID to consume, in batches and in ascending
@@ -206,6 +238,19 @@ func (s *Session) Fetch(ctx context.Context, afterUID uint32, consume func([]Mes
 // FetchFiltered is Fetch, but asks filter, unless that is nil, before it downloads a large message.
 func (s *Session) FetchFiltered(ctx context.Context, afterUID uint32, filter CopyFilter, consume func([]Message) error) error {
 	s.lastUID = max(s.lastUID, afterUID)
+	if s.cursorDownload != nil {
+		// It would otherwise consume a later command's response for the same UID.
+		if _, _, err := s.downloadPrefix(ctx, s.cursorDownload); err != nil {
+			return err
+		}
+	}
+	maxCount, isCounted := s.getMaxNewCount(afterUID)
+	if s.hasExtension() && !s.isPushed && !s.lacksBatches && (s.prefetch != nil || !isCounted || maxCount > 0) {
+		err := s.fetchBatches(ctx, afterUID, filter, consume)
+		if s.lacksBatches = errors.Is(err, errNoBatches); !s.lacksBatches {
+			return err
+		}
+	}
 	if backlogEnd := s.GetLastAssignedUID(); !s.hasFetched && s.selectedCount > pageSize {
 		for afterUID < backlogEnd {
 			pageEnd := afterUID + min(backlogEnd-afterUID, pageSize)
@@ -220,6 +265,13 @@ func (s *Session) FetchFiltered(ctx context.Context, afterUID uint32, filter Cop
 
 func (s *Session) fetchRange(ctx context.Context, afterUID, lastUID uint32, filter CopyFilter, consume func([]Message) error) error {
 	entries, err := s.listNewMessages(ctx, afterUID, lastUID)
+	if err != nil {
+		return err
+	}
+	return s.consumeEntries(ctx, entries, filter, consume)
+}
+
+func (s *Session) consumeEntries(ctx context.Context, entries []fetchData, filter CopyFilter, consume func([]Message) error) (err error) {
 	for len(entries) > 0 && err == nil {
 		// A large message is a batch of its own.
 		length, size := 1, entries[0].size
@@ -244,7 +296,7 @@ func (s *Session) applyFilter(ctx context.Context, entry *fetchData, filter Copy
 		return nil
 	}
 	if entry.prefix == nil {
-		start, _, err := s.downloadPrefix(ctx, entry.UID, pgpmime.HeadSize)
+		start, _, err := s.downloadPrefix(ctx, s.newPrefixDownload(entry.UID, pgpmime.HeadSize))
 		if entry.prefix = start.prefix; err != nil {
 			return err
 		}
@@ -266,7 +318,7 @@ func (s *Session) consumeBatch(ctx context.Context, entries []fetchData, consume
 		batch[index].IsUnacknowledged = hasCursors && message.UID > acknowledgedUID
 		// The cursor needs a digest at every message.
 		if message.Err != nil {
-			start, _, err := s.downloadPrefix(ctx, message.UID, digestPrefixSize)
+			start, _, err := s.downloadPrefix(ctx, s.newPrefixDownload(message.UID, digestPrefixSize))
 			if err != nil {
 				return err
 			}
@@ -291,7 +343,7 @@ func (s *Session) completeBatch(ctx context.Context, entries []fetchData) (batch
 	if len(missing) > 0 {
 		s.isBusy.Store(true)
 		defer s.isBusy.Store(false)
-		found, err = s.download(ctx, missing, "BODY.PEEK[]")
+		found, err = s.runDownload(ctx, s.newDownload(missing, "BODY.PEEK[]"))
 	}
 	isDamaged := hasCode(err, "CORRUPTION")
 	if err != nil && !isDamaged {

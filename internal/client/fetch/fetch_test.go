@@ -28,6 +28,11 @@ type exchange struct{ command, response string }
 // It needs a synctest bubble.
 func startScriptedSession(t *testing.T, capability string, uidNext int, script ...exchange) *Session {
 	t.Helper()
+	return startPrefetchingSession(t, capability, uidNext, nil, script...)
+}
+
+func startPrefetchingSession(t *testing.T, capability string, uidNext int, cursor *uint32, script ...exchange) *Session {
+	t.Helper()
 	clientSide, serverSide := net.Pipe()
 	script = append([]exchange{
 		{`LOGIN "user@relay.test" "pass\"word"`, "TAG OK [CAPABILITY IMAP4rev1 " + capability + "] {done}\r\n"},
@@ -48,7 +53,7 @@ func startScriptedSession(t *testing.T, capability string, uidNext int, script .
 			if strings.HasPrefix(text, "t") {
 				tag, text, _ = strings.Cut(text, " ")
 			}
-			if !strings.HasPrefix(text, step.command) {
+			if !strings.HasPrefix(text+"\n", step.command) {
 				t.Errorf("command is %.80q, expected %q", text, step.command)
 			}
 			for piece := range slices.Chunk([]byte(strings.ReplaceAll(step.response, "TAG", tag)), 125_000) {
@@ -57,7 +62,7 @@ func startScriptedSession(t *testing.T, capability string, uidNext int, script .
 			}
 		}
 	}()
-	session, err := newSession(t.Context(), watchdog.New(clientSide), "user@relay.test", `pass"word`)
+	session, err := newSession(t.Context(), watchdog.New(clientSide), "user@relay.test", `pass"word`, cursor)
 	if err != nil {
 		t.Fatal(err)
 	}

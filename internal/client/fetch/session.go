@@ -59,6 +59,11 @@ type Session struct {
 	isReplicated bool
 	// selectedCount is the number of messages at SELECT.
 	selectedCount int
+	// cursorDownload and prefetch were sent with the login, and are nil once CheckCursor and Fetch have used them.
+	cursorDownload *download
+	prefetch       *batchRequest
+	// hasBatches and lacksBatches are both false until the server has answered a batchRequest.
+	hasBatches, lacksBatches bool
 
 	// mutex guards what the reader writes.
 	mutex        sync.Mutex
@@ -81,11 +86,17 @@ type Session struct {
 
 // Dial logs in as owner and selects the INBOX.
 func Dial(ctx context.Context, relays *network.Network, owner address.Address, password string) (*Session, error) {
+	return DialAndPrefetch(ctx, relays, owner, password, nil)
+}
+
+// DialAndPrefetch is Dial, and sends the requests of CheckCursor and Fetch for the UID at cursor
+// with the login, unless cursor is nil. It does not wait for their responses.
+func DialAndPrefetch(ctx context.Context, relays *network.Network, owner address.Address, password string, cursor *uint32) (*Session, error) {
 	socket, err := watchdog.Dial(ctx, relays, owner.Domain(), network.IMAP)
 	if err != nil {
 		return nil, err
 	}
-	return newSession(ctx, socket, owner, password)
+	return newSession(ctx, socket, owner, password, cursor)
 }
 
 var quoter = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\r", "", "\n", "")
@@ -93,7 +104,7 @@ var quoter = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\r", "", "\n", "")
 func quote(text string) string { return `"` + quoter.Replace(text) + `"` }
 
 // newSession takes one round trip.
-func newSession(ctx context.Context, socket *watchdog.Connection, owner address.Address, password string) (*Session, error) {
+func newSession(ctx context.Context, socket *watchdog.Connection, owner address.Address, password string, cursor *uint32) (*Session, error) {
 	s := &Session{owner: owner, newMail: make(chan struct{}, 1)}
 	s.connection = newConnection(socket, s.applyResponse)
 	go s.connection.readResponses()
@@ -105,7 +116,21 @@ func newSession(ctx context.Context, socket *watchdog.Connection, owner address.
 		}
 		return found
 	}
-	err := s.connection.run(ctx, &command{text: "LOGIN " + quote(owner.String()) + " " + quote(password)}, &command{text: "SELECT INBOX", onData: isCount})
+	login, selection := &command{text: "LOGIN " + quote(owner.String()) + " " + quote(password)}, &command{text: "SELECT INBOX", onData: isCount}
+	commands := []*command{login, selection}
+	if cursor != nil && *cursor != 0 {
+		s.cursorDownload = s.newPrefixDownload(*cursor, digestPrefixSize)
+		commands = append(commands, &s.cursorDownload.command)
+	}
+	if cursor != nil {
+		// The capabilities arrive only with the replies. Another server answers BAD, which has no effect.
+		s.prefetch = newBatchRequest(*cursor)
+		commands = append(commands, &s.prefetch.command)
+	}
+	err := s.connection.send(ctx, commands...)
+	if err == nil {
+		err = s.connection.waitForAll(ctx, login, selection)
+	}
 	if err == nil && s.UIDValidity() == 0 {
 		err = errors.New("server reported no UIDVALIDITY")
 	}
@@ -139,12 +164,19 @@ func (s *Session) applyResponse(next response) error {
 		if err != nil || data.UID == 0 || !data.hasSize {
 			return err
 		}
-		if s.listing.isPushed {
-			s.announceMail()
-		}
-		return s.listing.add(data)
+		return s.addMessage(data)
+	case strings.HasPrefix(next.text, batchPrefix) && len(next.literals) == 1:
+		return s.addBatch(next.literals[0])
 	}
 	return nil
+}
+
+// addMessage needs the mutex.
+func (s *Session) addMessage(data fetchData) error {
+	if s.listing.isPushed {
+		s.announceMail()
+	}
+	return s.listing.add(data)
 }
 
 func (s *Session) applyCode(name, arguments string) {
@@ -277,7 +309,11 @@ func (s *Session) WaitForMail(ctx context.Context) (err error) {
 		s.isPushed, s.listing.isPushed = true, true
 		s.mutex.Unlock()
 		s.isReplicated = s.connection.socket.HasAlternatives(ctx)
-		err = s.connection.run(ctx, &command{text: fmt.Sprint("XVOSTOK PUSH ", max(s.lastUID+1, s.lastUID))})
+		push := &command{text: fmt.Sprint("XVOSTOK PUSH ", max(s.lastUID+1, s.lastUID))}
+		if s.hasBatches {
+			push.text += " BATCH"
+		}
+		err = s.connection.run(ctx, push)
 	}
 	idleTimeout, keepAlive := keepAliveInterval, "NOOP"
 	if s.isReplicated {

@@ -89,9 +89,7 @@ func (s *session) runAPI(c *command) error {
 }
 
 func (s *session) writeResponse(label string, status int, response []byte) {
-	s.conn.Print("* XVOSTOK ", label, " ", formatNumber(status), " {", formatNumber(len(response)), "}\r\n")
-	_, _ = s.conn.Write(response) // The next read meets the same error.
-	s.conn.Print("\r\n")
+	s.writeLiteralResponse(label+" "+formatNumber(status), response)
 }
 
 // startAPI leaves the completion of c to completeAsyncRequests.

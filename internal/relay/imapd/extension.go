@@ -1,7 +1,6 @@
 package imapd
 
-// maxPushedBytes is the size above which a pushed message comes without its content.
-const maxPushedBytes = 256 << 10
+import "example.org/vostok/internal/format/mailbatch"
 
 // runExtension serves XVOSTOK, which docs/imap.md specifies.
 func (s *session) runExtension(c *command) error {
@@ -13,8 +12,16 @@ func (s *session) runExtension(c *command) error {
 		return s.startAPI(c)
 	case name == "PUSH" && s.state == stateSelected:
 		return s.runPush(c)
+	case name == "BATCH" && s.state == stateSelected:
+		return s.runBatch(c)
 	}
-	return newSyntaxError("expected XVOSTOK API, XVOSTOK ASYNC, or XVOSTOK PUSH after SELECT")
+	return newSyntaxError("expected XVOSTOK API or ASYNC, or XVOSTOK BATCH or PUSH after SELECT")
+}
+
+func (s *session) writeLiteralResponse(label string, literal []byte) {
+	s.conn.Print("* XVOSTOK ", label, " {", formatNumber(len(literal)), "}\r\n")
+	_, _ = s.conn.Write(literal) // The next read meets the same error.
+	s.conn.Print("\r\n")
 }
 
 func (s *session) isPushing() bool { return s.selection != nil && s.selection.pushUID != 0 }
@@ -23,13 +30,17 @@ func (s *session) isPushing() bool { return s.selection != nil && s.selection.pu
 func (s *session) runPush(c *command) error {
 	c.expect(' ')
 	firstUID := c.readNumber()
+	isBatched := c.accept(' ')
+	if isBatched && c.readKeyword() != "BATCH" {
+		c.fail("expected BATCH after the UID")
+	}
 	if err := c.readEnd(); err != nil {
 		return err
 	}
 	if err := s.confirmLeadership(); err != nil {
 		return err
 	}
-	s.selection.pushUID = max(firstUID, 1)
+	s.selection.pushUID, s.selection.isPushBatched = max(firstUID, 1), isBatched
 	s.updateListening()
 	return nil
 }
@@ -48,6 +59,9 @@ func (s *session) pushMessages() error {
 		return nil
 	}
 	selected.pushUID = selected.nextUID
-	items := []fetchItem{{name: "INTERNALDATE"}, {name: "RFC822.SIZE"}, {name: "BODY[]", section: &section{}, maxSize: maxPushedBytes}}
+	if selected.isPushBatched {
+		return s.visitPages([]span{unsent}, batchPageMessages, s.writeBatches)
+	}
+	items := []fetchItem{{name: "INTERNALDATE"}, {name: "RFC822.SIZE"}, {name: "BODY[]", section: &section{}, maxSize: mailbatch.MaxMessageBytes}}
 	return s.visitPages([]span{unsent}, maxPageMessages, func(page []entry) error { return s.writePage(page, items) })
 }

@@ -193,15 +193,16 @@ func (s *session) writePage(page []entry, items []fetchItem) error {
 	return nil
 }
 
-// openMessage reports a message that was deleted after its page was read as not found,
-// and also one that it has quarantined.
-func (s *session) openMessage(message entry) (content *io.SectionReader, found bool, err error) {
-	if content, err = s.Mailboxes.OpenMessage(s.ctx, message.Message); errors.Is(err, store.ErrBlobNotFound) {
-		return nil, false, nil
-	} else if errors.Is(err, store.ErrUnreadable) {
-		return nil, false, s.quarantineMessage(message, err)
+// handleReadError returns nil if the response can go on without message: it was deleted after its
+// page was read, or is now quarantined.
+func (s *session) handleReadError(message entry, err error) error {
+	switch {
+	case errors.Is(err, store.ErrBlobNotFound):
+		return nil
+	case errors.Is(err, store.ErrUnreadable):
+		return s.quarantineMessage(message, err)
 	}
-	return content, err == nil, err
+	return err
 }
 
 // quarantineMessage returns readErr for a retired address: clients that do not know XQUARANTINED
@@ -224,9 +225,9 @@ func (s *session) quarantineMessage(message entry, readErr error) error {
 func (s *session) writeMessage(message entry, items []fetchItem) error {
 	var root *part
 	if slices.ContainsFunc(items, func(item fetchItem) bool { return item.needsContent(message) }) {
-		content, found, err := s.openMessage(message)
-		if !found {
-			return err
+		content, err := s.Mailboxes.OpenMessage(s.ctx, message.Message)
+		if err != nil {
+			return s.handleReadError(message, err)
 		}
 		root = newMessagePart(content)
 	}
@@ -266,11 +267,17 @@ func (s *session) writeMessage(message entry, items []fetchItem) error {
 	if !s.selection.hasDevices && message.NeedsFetchRecord() && len(s.sentUIDs) < maxSentUIDs && slices.ContainsFunc(items, fetchItem.isWholeMessage) {
 		s.sentUIDs = append(s.sentUIDs, message.UID)
 	}
-	if message.From == "" && message.Class == envelope.Chat && s.RecordDownload != nil && s.conn.Err() == nil &&
-		slices.ContainsFunc(items, func(item fetchItem) bool { return item.coversMessage(message) }) {
-		s.RecordDownload(s.ctx, s.owner, message.Received, s.selection.hasDevices)
+	if slices.ContainsFunc(items, func(item fetchItem) bool { return item.coversMessage(message) }) {
+		s.recordDownload(message)
 	}
 	return s.conn.Err()
+}
+
+// recordDownload follows the output of a whole message.
+func (s *session) recordDownload(message entry) {
+	if message.From == "" && message.Class == envelope.Chat && s.RecordDownload != nil && s.conn.Err() == nil {
+		s.RecordDownload(s.ctx, s.owner, message.Received, s.selection.hasDevices)
+	}
 }
 
 func (s *session) writeSection(root *part, requested *section) {

@@ -48,7 +48,14 @@ func (w failingWriter) Write(entry []byte) (int, error) {
 }
 
 func startServer(t *testing.T, messageCount int) *testServer {
-	f := mailboxtest.New(t, mailbox.Limits{}, alice)
+	result := serveFixture(t, mailboxtest.New(t, mailbox.Limits{}, alice))
+	for index := range messageCount {
+		result.deliverMessage(index + 1)
+	}
+	return result
+}
+
+func serveFixture(t *testing.T, f *mailboxtest.Fixture) *testServer {
 	memory := budget.New(64 << 20)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -89,9 +96,6 @@ func startServer(t *testing.T, messageCount int) *testServer {
 			t.Errorf("%d bytes are still reserved", held)
 		}
 	})
-	for index := range messageCount {
-		result.deliverMessage(index + 1)
-	}
 	return result
 }
 

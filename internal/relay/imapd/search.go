@@ -40,11 +40,10 @@ func (s *session) runSearch(c *command) error {
 		s.Gate.Throttle(s.ctx, len(page)*parser.keyCount/comparisonsPerWorkUnit)
 		for _, message := range page {
 			if parser.comparesSize && message.IsSlice() {
-				content, found, err := s.openMessage(message)
-				if err != nil {
-					return err
-				} else if found {
+				if content, err := s.Mailboxes.OpenMessage(s.ctx, message.Message); err == nil {
 					message.Size = content.Size()
+				} else if err := s.handleReadError(message, err); err != nil {
+					return err
 				}
 			}
 			if number := uint32(message.index + 1); isMatch(message) {

@@ -44,6 +44,8 @@ type selection struct {
 
 	// pushUID is 0 unless mail is pushed. Then every message below it has been sent.
 	pushUID uint32
+	// isPushBatched selects XVOSTOK BATCH responses for the push, instead of FETCH responses.
+	isPushBatched bool
 }
 
 // entry is a selected message.

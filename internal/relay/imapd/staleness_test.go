@@ -64,7 +64,7 @@ func TestCommandsThatArriveTogetherShareOneConfirmation(t *testing.T) {
 func TestDeposedLeaderReportsNothingAboutTheMailbox(t *testing.T) {
 	c, log := connectToDeposableServer(t)
 	log.isDeposed.Store(true)
-	for _, command := range []string{"NOOP", "UID SEARCH ALL", `GETQUOTA ""`, "UID EXPUNGE 1", "XVOSTOK PUSH 1", "IDLE"} {
+	for _, command := range []string{"NOOP", "UID SEARCH ALL", `GETQUOTA ""`, "UID EXPUNGE 1", "XVOSTOK PUSH 1", "XVOSTOK BATCH 0", "IDLE"} {
 		c.expectReply(command, "tag NO [UNAVAILABLE]")
 	}
 	c.expectAbort("UID FETCH 1:* FLAGS", "[UNAVAILABLE] temporary failure, try again later")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/base32"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +13,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/mailbatch"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
@@ -35,19 +36,32 @@ var damagedMessageCount = counter.New("damaged_messages", "Reads of a message wh
 // A message that is permanently damaged reads as a notice that says so, so that a
 // client can go on to the next one.
 func (s *Service) ReadMessage(reader store.Reader, message Message) ([]byte, error) {
-	data, err := s.assembleMessage(reader, &message)
+	entry, err := s.readEntry(reader, &message)
 	if errors.Is(err, ErrDamaged) {
 		return message.formatDamageNotice(), nil
 	}
-	return data, err
+	return entry.Assemble(), err
 }
 
-func (s *Service) assembleMessage(reader store.Reader, message *Message) ([]byte, error) {
-	data, err := s.readBody(reader, message)
-	if err != nil || !message.IsSlice() {
-		return data, err
+func (s *Service) readEntry(reader store.Reader, message *Message) (entry mailbatch.Entry, err error) {
+	entry.UID, entry.ArrivedAt = message.UID, message.Received
+	if entry.Data, err = s.readBody(reader, message); err == nil && message.IsSlice() {
+		entry.From, entry.MessageID, entry.KeyPacket = message.From, message.deriveMessageID(), message.keyPacket
 	}
-	return keyupdate.Assemble(message.From, message.deriveMessageID(), message.Received, [][]byte{message.keyPacket}, data), nil
+	return entry, err
+}
+
+// ReadEntry is OpenMessage for a slice, which it does not assemble, or for a message of
+// at most store.ChunkBytes. Unless buffer is nil, the result is valid only until its next use.
+func (s *Service) ReadEntry(ctx context.Context, message Message, buffer *store.ReadBuffer) (entry mailbatch.Entry, err error) {
+	err = s.store.ViewLocalWithBuffer(ctx, buffer, func(reader store.Reader) (err error) {
+		entry, err = s.readEntry(reader, &message)
+		return err
+	})
+	if errors.Is(err, ErrDamaged) {
+		entry.Data, err = s.replaceDamagedMessage(ctx, &message)
+	}
+	return entry, err
 }
 
 // OpenMessage is ReadMessage for any size, outside a transaction. The result holds at most
@@ -56,25 +70,28 @@ func (s *Service) assembleMessage(reader store.Reader, message *Message) ([]byte
 // It returns a damage notice only after a commit has cleared the message's IDs, so that
 // acknowledging the notice does not tell the sender that the message was fetched.
 func (s *Service) OpenMessage(ctx context.Context, message Message) (*io.SectionReader, error) {
-	var data []byte
-	var err error
 	if message.IsSlice() || message.Size <= store.ChunkBytes {
-		err = s.store.ViewLocal(ctx, func(reader store.Reader) (err error) {
-			data, err = s.assembleMessage(reader, &message)
-			return err
-		})
-	} else {
-		var body *io.SectionReader
-		if body, err = s.openBody(ctx, &message); !errors.Is(err, ErrDamaged) {
-			return body, err
-		}
+		entry, err := s.ReadEntry(ctx, message, nil)
+		return newSectionReader(entry.Assemble()), err
 	}
+	body, err := s.openBody(ctx, &message)
 	if errors.Is(err, ErrDamaged) {
-		if data, err = message.formatDamageNotice(), nil; !message.isLost {
-			err = s.store.Update(ctx, func(tx *store.Tx) error { return s.markLost(tx, message.owner, message.UID) })
-		}
+		text, err := s.replaceDamagedMessage(ctx, &message)
+		return newSectionReader(text), err
 	}
-	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))), err
+	return body, err
+}
+
+func newSectionReader(data []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
+}
+
+// replaceDamagedMessage returns the notice that a client gets in place of message.
+func (s *Service) replaceDamagedMessage(ctx context.Context, message *Message) (text []byte, err error) {
+	if owner, uid := message.owner, message.UID; !message.isLost {
+		err = s.store.Update(ctx, func(tx *store.Tx) error { return s.markLost(tx, owner, uid) })
+	}
+	return message.formatDamageNotice(), err
 }
 
 // markLost clears the IDs of a permanently damaged message, and makes its next repeat be stored.
@@ -207,8 +224,8 @@ func (m *Message) formatDamageNotice() []byte {
 // Other recipients cannot predict it, because they never see the key packet.
 func (m *Message) deriveMessageID() string {
 	var buffer [256]byte
-	seed := sha256.Sum256(store.NewEncoder(1).MoveTo(buffer[:0]).PutBytes(m.keyPacket).PutString(string(m.owner)).
-		PutUint(uint64(m.UID)).PutTime(m.Received).Bytes())
+	input := appendField(appendField(append(buffer[:0], 1), m.keyPacket), m.owner)
+	seed := sha256.Sum256(binary.AppendUvarint(binary.AppendUvarint(input, uint64(m.UID)), uint64(max(m.Received.UnixMicro(), 0))))
 	return string(append(lowerCaseBase32.AppendEncode(buffer[:0], seed[:20])[:26], "@localhost"...))
 }
 

@@ -51,8 +51,13 @@ func (s *Service) loadState(reader store.Reader, owner address.Address) (*state,
 	if err != nil {
 		return nil, err
 	}
+	return loadDevices(reader, opened)
+}
+
+// loadDevices does not use the header of opened, which may be nil.
+func loadDevices(reader store.Reader, opened handle) (*state, error) {
 	current := &state{handle: opened}
-	value, found, err := reader.Get(buildOwnerKey(tableDevices, owner))
+	value, found, err := reader.Get(buildOwnerKey(tableDevices, opened.owner))
 	if err != nil || !found {
 		return current, err
 	}
@@ -166,7 +171,7 @@ func (current *state) recordUnlink(deviceID string) {
 
 // ListDevices returns the devices linked to owner's mailbox.
 func (s *Service) ListDevices(reader store.Reader, owner address.Address) ([]Device, error) {
-	current, err := s.loadState(reader, owner)
+	current, err := loadDevices(reader, handle{owner: owner})
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +180,7 @@ func (s *Service) ListDevices(reader store.Reader, owner address.Address) ([]Dev
 
 // GetHighestCursor returns the greatest UID that a linked or removed device has acknowledged.
 func (s *Service) GetHighestCursor(reader store.Reader, owner address.Address) (uint32, error) {
-	current, err := s.loadState(reader, owner)
+	current, err := loadDevices(reader, handle{owner: owner})
 	if err != nil {
 		return 0, err
 	}

@@ -175,6 +175,9 @@ func (s *Service) Load(ctx context.Context) error {
 		var preloader sync.WaitGroup
 		defer preloader.Wait()
 		preloader.Go(func() { s.preloadHeaders(ctx, reader) })
+		// After an error, HasQuarantinedMail reads the rows of each mailbox.
+		quarantined, listErr := s.listQuarantined(reader, store.NewKey(tableQuarantine))
+		s.isQuarantineUnused.Store(listErr == nil && len(quarantined) == 0)
 		_, err := s.journal.synchronize(reader)
 		return err
 	})

@@ -159,6 +159,9 @@ type Service struct {
 	journal  journalCache
 	watchers watcherSet
 	damage   damageLog
+	// isQuarantineUnused is set from a Load that finds no quarantined message until the first
+	// QuarantineMessage. It spares each SELECT a scan.
+	isQuarantineUnused atomic.Bool
 	// cleanups has the mailboxes whose deletion did not fit in its transaction.
 	cleanups ownerSet
 	fetches  chan fetchRecord

@@ -26,6 +26,7 @@ func buildQuarantineKey(message *Message) store.Key {
 // QuarantineMessage removes a message whose read gave store.ErrUnreadable from its mailbox.
 // Run appends it again once it is readable, or permanently damaged.
 func (s *Service) QuarantineMessage(ctx context.Context, message Message) error {
+	s.isQuarantineUnused.Store(false)
 	return s.store.Update(ctx, func(tx *store.Tx) error {
 		current, err := s.openMailbox(tx, message.owner)
 		if err == nil {
@@ -58,6 +59,9 @@ func (s *Service) listQuarantined(reader store.Reader, prefix store.Key) (messag
 
 // HasQuarantinedMail reports whether a message has yet to return to the mailbox of owner.
 func (s *Service) HasQuarantinedMail(reader store.Reader, owner address.Address) (bool, error) {
+	if s.isQuarantineUnused.Load() {
+		return false, nil
+	}
 	messages, err := s.listQuarantined(reader, buildOwnerKey(tableQuarantine, owner))
 	return len(messages) > 0, err
 }

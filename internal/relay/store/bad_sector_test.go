@@ -101,14 +101,14 @@ func TestReadErrorInAnAbandonedBlobIsNewDamage(t *testing.T) {
 			requireNoError(t, s.Close())
 
 			s = openTestStore(t, badSectorFS{fileSystem, name, int64(bytes.Index(stored, expected))})
-			if _, err := s.disk.readBlob(s.disk.getRows(), id, rangeOffset, rangeBytes); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrBlobLost) {
+			if _, err := s.disk.readBlob(s.disk.getRows(), id, rangeOffset, rangeBytes, nil); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrBlobLost) {
 				t.Errorf("the read returned %v, expected ErrUnreadable", err)
 			}
 			if damaged := must(s.disk.Checkpoint(t.Context(), "copy")); len(damaged) != 1 {
 				t.Errorf("the checkpoint has %d damaged blobs, expected 1", len(damaged))
 			}
 			copied := must(Open("copy", Options{FS: memory}))
-			if actual, err := copied.disk.readBlob(copied.disk.getRows(), id, rangeOffset, rangeBytes); !bytes.Equal(actual, expected) {
+			if actual, err := copied.disk.readBlob(copied.disk.getRows(), id, rangeOffset, rangeBytes, nil); !bytes.Equal(actual, expected) {
 				t.Errorf("the checkpoint lacks the range once it is readable: %v", err)
 			}
 			requireNoError(t, copied.Close())

@@ -33,6 +33,24 @@ type blobReader struct {
 	cache *blobCache
 	// uncommitted is nil outside a transaction.
 	uncommitted *overlay
+	// buffer is nil except in ViewLocalWithBuffer.
+	buffer *ReadBuffer
+}
+
+// ReadBuffer holds the ranges of blobs that one view reads, while they fit.
+type ReadBuffer struct {
+	data      [12 << 10]byte
+	usedBytes int64
+}
+
+// allocate returns an empty slice with a capacity of length, or nil. b may be nil.
+func (b *ReadBuffer) allocate(length int64) []byte {
+	if b == nil || length <= 0 || length > int64(len(b.data))-b.usedBytes {
+		return nil
+	}
+	start := b.usedBytes
+	b.usedBytes += length
+	return b.data[start:start:b.usedBytes]
 }
 
 func (r blobReader) GetBlob(id BlobID) ([]byte, error) { return r.readRange(id, 0, wholeBlob) }
@@ -70,12 +88,12 @@ func (r blobReader) readRange(id BlobID, offset, length int64) (data []byte, err
 		if length, err = resolveRange(offset, length, size); err != nil {
 			return nil, err
 		}
-		return segment.ReadBlocks(uint64(id), size, offset, length, func(buffer []byte, storedOffset int64) error {
+		return segment.ReadBlocks(uint64(id), size, offset, length, nil, func(buffer []byte, storedOffset int64) error {
 			copy(buffer, blocks[storedOffset:])
 			return nil
 		})
 	}
-	if data, err = r.disk.readBlob(r.rows, id, offset, length); err == nil && id.isShared() && length == wholeBlob {
+	if data, err = r.disk.readBlob(r.rows, id, offset, length, r.buffer.allocate(length)); err == nil && id.isShared() && length == wholeBlob {
 		r.cache.put(id, data)
 	}
 	return data, err
@@ -101,8 +119,8 @@ func (r blobReader) readChunks(id BlobID, offset, length int64) (data []byte, er
 }
 
 // readBlob reads a range of a committed blob that is not chunked, and reports
-// damage.
-func (d *Disk) readBlob(rows rowReader, id BlobID, offset, length int64) ([]byte, error) {
+// damage. output is as in segment.ReadBlocks.
+func (d *Disk) readBlob(rows rowReader, id BlobID, offset, length int64, output []byte) ([]byte, error) {
 	location, found, err := readLocation(rows, id)
 	if err == nil && !found {
 		var data []byte
@@ -120,14 +138,14 @@ func (d *Disk) readBlob(rows rowReader, id BlobID, offset, length int64) ([]byte
 	if length, err = resolveRange(offset, length, location.Size); err != nil {
 		return nil, err
 	}
-	return d.readLocatedBlob(locatedBlob{id, location}, offset, length)
+	return d.readLocatedBlob(locatedBlob{id, location}, offset, length, output)
 }
 
 // readLocatedBlob follows a blob whose file has been collected since its location
 // was read.
-func (d *Disk) readLocatedBlob(blob locatedBlob, offset, length int64) ([]byte, error) {
+func (d *Disk) readLocatedBlob(blob locatedBlob, offset, length int64, output []byte) ([]byte, error) {
 	for blob.File != 0 {
-		data, readErr := d.files.ReadBlob(uint64(blob.id), blob.Location, offset, length)
+		data, readErr := d.files.ReadBlob(uint64(blob.id), blob.Location, offset, length, output)
 		if !errors.Is(readErr, ErrCorrupt) {
 			return data, readErr
 		}

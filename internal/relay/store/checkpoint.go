@@ -39,7 +39,7 @@ func (d *Disk) Checkpoint(ctx context.Context, directory string) (damaged []Blob
 		return nil, fmt.Errorf("write checkpoint: %w", err)
 	}
 	for _, id := range damaged {
-		_, _ = d.readBlob(d.getRows(), id, 0, wholeBlob) // This reports it, unless it has been repaired.
+		_, _ = d.readBlob(d.getRows(), id, 0, wholeBlob, nil) // This reports it, unless it has been repaired.
 	}
 	return damaged, nil
 }

@@ -172,7 +172,7 @@ func (d *Disk) ReadBlob(id BlobID) ([]byte, error) {
 		return nil, err
 	}
 	defer d.gate.leave()
-	return d.readBlob(d.getRows(), id, 0, wholeBlob)
+	return d.readBlob(d.getRows(), id, 0, wholeBlob, nil)
 }
 
 // RepairBlobs durably replaces the contents of blobs, unless they have been deleted.

@@ -163,7 +163,7 @@ func (d *Disk) scrubBlobs(progress func(byteCount int64) error) error {
 			}
 			var err error
 			if !verifier.IsIntact(uint64(blob.id), blob.Location, findAdjacentEnd(page[index:])) {
-				_, err = d.readLocatedBlob(blob, 0, blob.Size) // This tells damage from a move.
+				_, err = d.readLocatedBlob(blob, 0, blob.Size, nil) // This tells damage from a move.
 			}
 			if errors.Is(err, ErrCorrupt) && !errors.Is(err, ErrBlobAbandoned) {
 				delete(suspects, blob.id)

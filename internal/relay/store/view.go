@@ -47,7 +47,7 @@ type rowReader interface {
 // Update that has returned or whose OnCommit callbacks have started, and never
 // a write that a power loss could undo. It does not block writers.
 func (s *Store) View(ctx context.Context, function func(Reader) error) error {
-	return s.view(ctx, true, function)
+	return s.view(ctx, true, nil, function)
 }
 
 // ViewLocal is View without the Raft round that confirms the leadership. It sees
@@ -55,10 +55,19 @@ func (s *Store) View(ctx context.Context, function func(Reader) error) error {
 // its successor's. Use it for background work and for immutable data, and not to
 // tell a client that something is absent or current.
 func (s *Store) ViewLocal(ctx context.Context, function func(Reader) error) error {
-	return s.view(ctx, false, function)
+	return s.view(ctx, false, nil, function)
 }
 
-func (s *Store) view(ctx context.Context, needsConfirmation bool, function func(Reader) error) error {
+// ViewLocalWithBuffer is ViewLocal, except that the results of GetBlobRange are valid only until the
+// next use of buffer, unless that is nil.
+func (s *Store) ViewLocalWithBuffer(ctx context.Context, buffer *ReadBuffer, function func(Reader) error) error {
+	if buffer != nil {
+		buffer.usedBytes = 0
+	}
+	return s.view(ctx, false, buffer, function)
+}
+
+func (s *Store) view(ctx context.Context, needsConfirmation bool, buffer *ReadBuffer, function func(Reader) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -74,7 +83,7 @@ func (s *Store) view(ctx context.Context, needsConfirmation bool, function func(
 	current := s.disk.acquireSnapshot()
 	defer current.release()
 	rows := cachedReader{pebbleReader{current.state, s.disk}, current.version}
-	return function(viewReader{rows, blobReader{rows: rows, disk: s.disk, cache: s.blobs}})
+	return function(viewReader{rows, blobReader{rows: rows, disk: s.disk, cache: s.blobs, buffer: buffer}})
 }
 
 // viewReader implements Reader on a snapshot.

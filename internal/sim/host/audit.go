@@ -11,13 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/emersion/go-imap/v2"
-	"github.com/emersion/go-imap/v2/imapclient"
-
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
 	"example.org/vostok/internal/sim/population"
@@ -37,7 +34,7 @@ const (
 // auditUsers records the final state of this process's share of the partition,
 // even if it fails for some users. start is the origin of the schedule.
 //
-// It reads the mailboxes of every offline user over IMAP. Online users,
+// It reads the mailboxes of every offline user. Online users,
 // recipients of chat and the share that the scenario names then run a real
 // client, whose contacts and inbox are recorded. So does one device of as many
 // further users as fit into audit.apply_time.
@@ -311,44 +308,21 @@ func (h *Host) readMailbox(ctx context.Context, user int, account population.Acc
 	return nil, nil
 }
 
-// scanMailbox calls visit for each mail of account, and changes nothing. It
-// shares no code with the client's fetcher, which the audit is a check of.
+// scanMailbox calls visit for each mail of account. It makes the requests of a device that fetches
+// for the first time, but acknowledges nothing: a real client may still need the mail.
 func (h *Host) scanMailbox(ctx context.Context, user int, account population.Account, visit func(observe.Mail)) error {
-	return h.openSession(ctx, user, account, func(session *imapclient.Client) error { return h.scanSession(session, account, visit) })
-}
-
-// openSession calls use with an IMAP session that is logged in to account.
-func (h *Host) openSession(ctx context.Context, user int, account population.Account, use func(*imapclient.Client) error) error {
-	connection, err := h.getNetwork(user).DialTLS(ctx, account.Address.Domain(), network.IMAP)
+	session, err := fetch.DialAndPrefetch(ctx, h.getNetwork(user), account.Address, account.Password, new(uint32(0)))
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	defer context.AfterFunc(ctx, func() { connection.Close() })()
-	session := imapclient.New(connection, nil)
-	if err := session.Login(account.Address.String(), account.Password).Wait(); err != nil {
-		return err
-	}
-	return use(session)
-}
-
-func (h *Host) scanSession(session *imapclient.Client, account population.Account, visit func(observe.Mail)) error {
-	selected, err := session.Select("INBOX", &imap.SelectOptions{ReadOnly: true}).Wait()
-	if err != nil || selected.NumMessages == 0 {
-		return err
-	}
-	section := &imap.FetchItemBodySection{Peek: true}
-	command := session.Fetch(imap.UIDSet{{Start: 1}}, &imap.FetchOptions{
-		UID: true, InternalDate: true, BodySection: []*imap.FetchItemBodySection{section},
-	})
-	for next := command.Next(); next != nil; next = command.Next() {
-		message, err := next.Collect()
-		if err != nil {
-			return err
+	defer session.Close()
+	return session.Fetch(ctx, 0, func(batch []fetch.Message) error {
+		for _, message := range batch {
+			if message.Err != nil {
+				return fmt.Errorf("UID %d: %w", message.UID, message.Err)
+			}
+			visit(observe.Mail{Mailbox: account.Address, UID: message.UID, Raw: message.Raw, ArrivedAt: message.ArrivedAt})
 		}
-		visit(observe.Mail{
-			Mailbox: account.Address, UID: uint32(message.UID), Raw: message.FindBodySection(section), ArrivedAt: message.InternalDate,
-		})
-	}
-	return command.Close()
+		return nil
+	})
 }

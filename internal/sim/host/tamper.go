@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
 	"example.org/vostok/internal/sim/population"
@@ -176,4 +177,40 @@ func (h *Host) buildUpdate(certificate, recipient *cert.Certificate) ([]byte, er
 	}
 	keyPackets := [][]byte{chunks[0].Recipients[0].KeyPacket}
 	return keyupdate.Assemble(observe.ForgerAddress, pgpmime.NewMessageID(), h.network.Clock().Now(), keyPackets, payloads.Select(chunks[0].SEIPDVersion)), nil
+}
+
+// openSession calls use with an IMAP session that is logged in to account.
+func (h *Host) openSession(ctx context.Context, user int, account population.Account, use func(*imapclient.Client) error) error {
+	connection, err := h.getNetwork(user).DialTLS(ctx, account.Address.Domain(), network.IMAP)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	session := imapclient.New(connection, nil)
+	if err := session.Login(account.Address.String(), account.Password).Wait(); err != nil {
+		return err
+	}
+	return use(session)
+}
+
+func (h *Host) scanSession(session *imapclient.Client, account population.Account, visit func(observe.Mail)) error {
+	selected, err := session.Select("INBOX", &imap.SelectOptions{ReadOnly: true}).Wait()
+	if err != nil || selected.NumMessages == 0 {
+		return err
+	}
+	section := &imap.FetchItemBodySection{Peek: true}
+	command := session.Fetch(imap.UIDSet{{Start: 1}}, &imap.FetchOptions{
+		UID: true, InternalDate: true, BodySection: []*imap.FetchItemBodySection{section},
+	})
+	for next := command.Next(); next != nil; next = command.Next() {
+		message, err := next.Collect()
+		if err != nil {
+			return err
+		}
+		visit(observe.Mail{
+			Mailbox: account.Address, UID: uint32(message.UID), Raw: message.FindBodySection(section), ArrivedAt: message.InternalDate,
+		})
+	}
+	return command.Close()
 }

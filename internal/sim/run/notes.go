@@ -31,7 +31,7 @@ func listNotes(settings *scenario.Scenario) []string {
 		notes = append(notes, "Time was scaled, so the latencies and rates are not performance figures.")
 	}
 	if share := settings.Audit.ApplyShare; share < 1 {
-		notes = append(notes, fmt.Sprintf("Every offline user's current mailboxes were read over IMAP after the window. "+
+		notes = append(notes, fmt.Sprintf("Every offline user's current mailboxes were fetched after the window, without an acknowledgement. "+
 			"%.4g%% of these users, and all who were sent chat, then applied their updates with a real client. "+
 			"The former mailbox of any other user was skipped if the current ones had an update from every contact who moved and lost no relay.", 100*share))
 	}

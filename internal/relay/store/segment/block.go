@@ -47,18 +47,19 @@ func AppendBlocks(output []byte, id uint64, data []byte) []byte {
 }
 
 // ReadBlocks returns length bytes at offset of blob id, which has size bytes. The
-// range must be inside the blob. read fills a buffer from the stored form.
-func ReadBlocks(id uint64, size, offset, length int64, read func(buffer []byte, storedOffset int64) error) ([]byte, error) {
+// range must be inside the blob. read fills a buffer from the stored form. The
+// result may be stored in the capacity of output, which is empty.
+func ReadBlocks(id uint64, size, offset, length int64, output []byte, read func(buffer []byte, storedOffset int64) error) ([]byte, error) {
 	if length == 0 {
 		return nil, nil
 	}
 	index := offset / blockDataBytes
 	end := min(((offset+length-1)/blockDataBytes+1)*blockBytes, GetStoredSize(size))
 	var stored, data []byte
-	if storedBytes := end - index*blockBytes; length <= blockDataBytes {
-		buffer := shortRangeBuffers.Get().(*[2 * blockBytes]byte)
+	if storedBytes := end - index*blockBytes; length <= maxShortRangeBytes {
+		buffer := shortRangeBuffers.Get().(*shortRangeBuffer)
 		defer shortRangeBuffers.Put(buffer)
-		stored, data = buffer[:storedBytes], make([]byte, 0, length)
+		stored, data = buffer[:storedBytes], slices.Grow(output, int(length))
 	} else {
 		stored = make([]byte, storedBytes)
 		data = stored[:0]
@@ -78,8 +79,13 @@ func ReadBlocks(id uint64, size, offset, length int64, read func(buffer []byte, 
 	return slices.Clip(data), nil
 }
 
-// shortRangeBuffers holds the blocks of a range of up to blockDataBytes, such as a slice of an update.
-var shortRangeBuffers = sync.Pool{New: func() any { return new([2 * blockBytes]byte) }}
+// maxShortRangeBytes is the greatest length, such as that of a slice of an update, for which ReadBlocks
+// allocates no whole blocks.
+const maxShortRangeBytes = 2 * blockDataBytes
+
+type shortRangeBuffer [maxShortRangeBytes/blockDataBytes*blockBytes + blockBytes]byte
+
+var shortRangeBuffers = sync.Pool{New: func() any { return new(shortRangeBuffer) }}
 
 // Location is where the blocks of a blob lie.
 type Location struct {
@@ -90,8 +96,8 @@ type Location struct {
 }
 
 // ReadBlob is ReadBlocks for the blob at location.
-func (f *Files) ReadBlob(id uint64, location Location, offset, length int64) ([]byte, error) {
-	data, err := ReadBlocks(id, location.Size, offset, length, func(buffer []byte, storedOffset int64) error {
+func (f *Files) ReadBlob(id uint64, location Location, offset, length int64, output []byte) ([]byte, error) {
+	data, err := ReadBlocks(id, location.Size, offset, length, output, func(buffer []byte, storedOffset int64) error {
 		return f.ReadAt(location.File, buffer, location.Offset+storedOffset)
 	})
 	if err != nil {

@@ -161,7 +161,7 @@ func FuzzBlocks(f *testing.F) {
 		_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 		stored := AppendBlocks(nil, 7, data)
 		readRange := func(id uint64) ([]byte, error) {
-			return ReadBlocks(id, int64(size), int64(offset), int64(length), func(buffer []byte, start int64) error {
+			return ReadBlocks(id, int64(size), int64(offset), int64(length), nil, func(buffer []byte, start int64) error {
 				copy(buffer, stored[start:][:len(buffer)])
 				return nil
 			})
