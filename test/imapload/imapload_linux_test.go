@@ -69,6 +69,12 @@ type testRelay struct {
 // startRelay starts a relay with accountCount accounts. The first has
 // updateCount updates waiting. replicated is as in localnet.Options.
 func startRelay(b *testing.B, accountCount, updateCount int, replicated ...string) *testRelay {
+	return startSeededRelay(b, replicated, func(ctx context.Context, database *store.Store) error {
+		return seedStore(ctx, database, accountCount, updateCount, func(int) []address.Address { return []address.Address{formatAddress(0)} })
+	})
+}
+
+func startSeededRelay(b *testing.B, replicated []string, seed func(context.Context, *store.Store) error) *testRelay {
 	processes, err := localnet.Create(b.Context(), localnet.Options{
 		Directory: b.TempDir(), Executable: executable, Domains: []string{domain}, Replicated: replicated,
 		Seed: func(ctx context.Context, config relay.Config) error {
@@ -76,7 +82,7 @@ func startRelay(b *testing.B, accountCount, updateCount int, replicated ...strin
 			if err != nil {
 				return err
 			}
-			return errors.Join(seedStore(ctx, database, accountCount, updateCount), database.Close())
+			return errors.Join(seed(ctx, database), database.Close())
 		},
 	})
 	requireNoError(b, err)
@@ -89,14 +95,14 @@ func startRelay(b *testing.B, accountCount, updateCount int, replicated ...strin
 	return &testRelay{b, processes, relays, file.Relays[0].PID}
 }
 
-func seedStore(ctx context.Context, database *store.Store, accountCount, updateCount int) error {
+func seedStore(ctx context.Context, database *store.Store, accountCount, updateCount int, listRecipients func(update int) []address.Address) error {
 	accounts := account.New(account.Dependencies{Store: database, Clock: clock.System(), Domain: domain})
 	mailboxes := mailbox.New(mailbox.Dependencies{Store: database, Accounts: accounts, Clock: clock.System()})
 	// Load marks the store as current. The relay would otherwise take its journal for one of store format 3.
 	if err := mailboxes.Load(ctx); err != nil {
 		return err
 	}
-	const batchSize = 1000
+	const batchSize, updatesPerPack, payloadBytes, keyPacketBytes = 250, 32, 1100, 89
 	repeat := func(count int, step func(tx *store.Tx, index int) error) (err error) {
 		for first := 0; first < count && err == nil; first += batchSize {
 			err = database.Update(ctx, func(tx *store.Tx) (err error) {
@@ -110,13 +116,18 @@ func seedStore(ctx context.Context, database *store.Store, accountCount, updateC
 	}
 	return errors.Join(
 		repeat(accountCount, func(tx *store.Tx, index int) error { return accounts.Create(tx, formatAddress(index), password) }),
-		repeat(updateCount, func(tx *store.Tx, _ int) error {
-			data := make([]byte, 1100+89)
-			_, _ = rand.Read(data) // never fails
-			_, err := mailboxes.Deliver(tx, envelope.Envelope{
-				From: address.UpdateSender(domain), Recipients: []address.Address{formatAddress(0)}, Class: envelope.Update,
-				Data: data[:1100], KeyPackets: [][]byte{data[1100:]},
-			})
+		repeat((updateCount+updatesPerPack-1)/updatesPerPack, func(tx *store.Tx, pack int) error {
+			var updates []envelope.Envelope
+			for index := pack * updatesPerPack; index < min((pack+1)*updatesPerPack, updateCount); index++ {
+				recipients := listRecipients(index)
+				data := make([]byte, payloadBytes+keyPacketBytes*len(recipients))
+				_, _ = rand.Read(data) // never fails
+				updates = append(updates, envelope.Envelope{
+					From: address.UpdateSender(domain), Recipients: recipients, Class: envelope.Update,
+					Data: data[:payloadBytes], KeyPackets: slices.Collect(slices.Chunk(data[payloadBytes:], keyPacketBytes)),
+				})
+			}
+			_, err := mailboxes.DeliverBatch(tx, updates)
 			return err
 		}))
 }

@@ -62,7 +62,7 @@ func BenchmarkOperator(b *testing.B) {
 			if err != nil {
 				return err
 			}
-			return errors.Join(seedStore(ctx, database, *operatorAccountCount, 0),
+			return errors.Join(seedStore(ctx, database, *operatorAccountCount, 0, nil),
 				seedUpdates(ctx, database, *operatorAccountCount, *operatorAccountCount**operatorUpdateCount), database.Close())
 		},
 	})
