@@ -14,7 +14,8 @@ import (
 // storeProposal stores the change of state with the given ID, before any locator names its address.
 func (c *Service) storeProposal(ctx context.Context, state *account.State, id api.ID) error {
 	index := slices.IndexFunc(state.Changes, func(change account.Change) bool { return change.ID == id })
-	return c.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, _ time.Time) error {
+	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
+		tx.Notify(store.TopicContact) // Run waits for announcementLockName, and adopts the proposal if this process dies.
 		a.Progress.Proposal = &state.Changes[index]
 		return nil
 	})
