@@ -22,6 +22,9 @@ import (
 // restart causes neither a query nor a lookup.
 const restartTimeout = 5 * time.Minute
 
+// transitQueryCount queries take 4 seconds, and the next follows 8 seconds later. A forward has passed its slot by then.
+const transitQueryCount = 2
+
 // maxGuessedQuestions is the size of a request up to which it asks for the IDs of unknown tags.
 const maxGuessedQuestions = 1024
 
@@ -318,6 +321,17 @@ func (s *Assessment) addDecision(state *account.State, contact *taggedContact, d
 	}
 	if decision.NeedsQuery {
 		s.unresolved = append(s.unresolved, contact)
+	}
+}
+
+// AwaitForwards follows Record on a running device. It removes from Unreached the contacts whose update a drain may be
+// forwarding. The next query shows that, and a watch of their locators would last as long as the device's connection.
+func (e *Evidence) AwaitForwards(assessment *Assessment) {
+	for _, contact := range assessment.book.eligible {
+		if decision := &contact.decision; contact.isTracked && decision.Reason == "" && len(decision.SendTo) == 0 &&
+			!decision.AbsentSince.IsZero() && decision.Query.Count <= transitQueryCount {
+			delete(e.Unreached, contact.Fingerprint)
+		}
 	}
 }
 

@@ -160,3 +160,19 @@ func TestFormerAddressOnAHiddenRelayIsNotWatched(t *testing.T) {
 		}
 	}
 }
+
+func TestUpdateThatADrainMayForwardIsUnreachedOnlyAfterSomeSeconds(t *testing.T) {
+	m := newTrackedMove(t, 1)
+	contact, start := &m.contacts[0], m.input.Now
+	contact.FormerAddresses, contact.Addresses = contact.Addresses, []address.Address{"moved@new.test"}
+	m.input.Domains["new.test"] = ledger.Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 1}}}
+	for ; len(m.evidence.Unreached) == 0 && m.input.Now.Sub(start) < time.Minute; m.input.Now = m.input.Now.Add(time.Second) {
+		_, questions, _ := m.runPass(t, nil)
+		assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
+		m.evidence.Record(m.account, assessment, m.input.Now)
+		m.evidence.AwaitForwards(assessment)
+	}
+	if delay := m.input.Now.Sub(start); delay < 10*time.Second || delay > 20*time.Second {
+		t.Errorf("the contact is unreached after %v, expected 10 to 20 s", delay)
+	}
+}

@@ -296,7 +296,10 @@ func (p *pass) save(ctx context.Context) error {
 			announce.ApplyCopies(a, p.writtenCopies, now)
 			p.writtenCopies = nil
 		}
-		if p.evidence.Record(a, p.assessment, now); len(p.evidence.Unreached) > 0 {
+		if p.evidence.Record(a, p.assessment, now); !p.IsForced {
+			p.evidence.AwaitForwards(p.assessment)
+		}
+		if len(p.evidence.Unreached) > 0 {
 			tx.Notify(store.TopicLookup) // One of them may be new, or have a new certificate.
 		}
 		for _, contact := range p.evidence.Lookups {
