@@ -80,6 +80,8 @@ Such a message now records no sighting.
 
 ## Cost
 
+[Later work](release-cost.md) tried to release without a report, and removed that again.
+
 A tenth of the surge on 17 machines spent about 450 of 2,356 CPU-seconds on records and holders.
 Signature checks were 64 of them, JSON 63, and most link frames were record traffic.
 
