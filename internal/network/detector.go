@@ -156,23 +156,23 @@ func (n *Network) isAnyHung(ctx context.Context, domain string, service Service,
 		}
 		cancel()
 	})
-	if !waitFor(ctx, fallbackDelay) {
-		return false
-	}
 	others := *n
 	if len(suspects) == 1 {
 		others.isExcluded = func(endpoint Endpoint) bool { return endpoint == suspects[0] }
 	}
-	healthy, err := DialWithHandshake(ctx, &others, domain, service, func(socket net.Conn, endpoint Endpoint) (Endpoint, error) {
-		defer socket.Close()
-		return endpoint, sendProbe(socket)
-	})
-	if err != nil {
-		return false
+	for waitFor(ctx, fallbackDelay) {
+		healthy, err := DialWithHandshake(ctx, &others, domain, service, func(socket net.Conn, endpoint Endpoint) (Endpoint, error) {
+			defer socket.Close()
+			return endpoint, sendProbe(socket)
+		})
+		if isClosed(err) {
+			continue // Followers close their connections when they give up a leader.
+		}
+		// That answer may have waited for an election, so only a second one shows how fast the relay is.
+		start := time.Now()
+		return err == nil && n.probeEndpoint(ctx, healthy) == nil && waitFor(ctx, time.Duration(len(suspects))*time.Since(start)+probeGrace)
 	}
-	// That answer may have waited for an election, so only a second one shows how fast the relay is.
-	start := time.Now()
-	return n.probeEndpoint(ctx, healthy) == nil && waitFor(ctx, time.Duration(len(suspects))*time.Since(start)+probeGrace)
+	return false
 }
 
 // isNodeReacting counts a refusal by endpoint too: such a machine would have ended the stalled connection if it

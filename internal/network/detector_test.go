@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -74,6 +75,26 @@ func TestFailureDetectorTellsAHungNodeFromASlowRelay(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestProbeIsRepeatedAfterAnElection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relays := newDelayedRelay(t.Context(), new(atomic.Int32), time.Hour, 0, 0)
+		dial, electedAt := relays.dial, time.Now().Add(suspicionDelay+2*fallbackDelay)
+		relays.dial = func(ctx context.Context, protocol, hostPort string) (net.Conn, error) {
+			if hostPort != "10.0.0.0:443" && time.Now().Before(electedAt) {
+				return nil, io.EOF
+			}
+			return dial(ctx, protocol, hostPort)
+		}
+		var isHung atomic.Bool
+		detector := relays.NewFailureDetector("relay.test", HTTPS, addressedConnection{remote: "10.0.0.0:443"}, func() { isHung.Store(true) })
+		defer detector.Stop()
+		detector.Restart()
+		if time.Sleep(time.Until(electedAt) + time.Second); !isHung.Load() {
+			t.Error("the node does not count as hung 1 s after the election")
+		}
+	})
 }
 
 func TestNodeWithAFloodedPortIsNotHung(t *testing.T) {

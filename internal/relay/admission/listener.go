@@ -50,7 +50,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		evicted, reason := l.gate.connections.add(accepted, l.gate.limits.Load().ConnectionsPerClient)
 		if evicted != nil {
 			evictionCount.Add(1)
-			evicted.Conn.Close()
+			evicted.Close()
 		}
 		if reason == "" {
 			return accepted, nil

@@ -114,7 +114,7 @@ func TestQuietConnectionOvertakesBusyOnes(t *testing.T) {
 		// Only the quiet connection pauses for a round.
 		quiet.input.lastAt = quiet.input.lastAt.Add(-minQuietTime)
 		startInput(quiet)
-		if first := gate.inputs.priority.Front(); gate.inputs.backlog.Len() != 1 || first == nil || first.Value.(*waiter).client != quiet.origin.client {
+		if first := gate.inputs.priority.Front(); gate.inputs.backlog.Len() != 1 || first == nil || first.Value.(*waiter).connection != quiet {
 			t.Errorf("%d inputs have priority and %d do not, expected only that of the quiet connection to have it", gate.inputs.priority.Len(), gate.inputs.backlog.Len())
 		}
 		resume()

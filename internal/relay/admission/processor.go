@@ -65,9 +65,9 @@ type lane struct {
 }
 
 type waiter struct {
-	client    budget.Owner
-	arrivedAt time.Time
-	cost      int
+	connection *connection
+	arrivedAt  time.Time
+	cost       int
 	// decision gets true for a turn, and false for a refusal.
 	decision chan bool
 }
@@ -114,6 +114,10 @@ func (q *processorQueue) grantTurn() {
 		q.lanes, first.servedCost = slices.Delete(q.lanes, 0, 1), 0
 		return
 	}
+	if next.connection.isClosed.Load() { // It needs no turn.
+		next.decision <- false
+		return
+	}
 	if first.servedCost += next.cost; first.servedCost >= turnCost {
 		q.lanes, first.servedCost = append(slices.Delete(q.lanes, 0, 1), first), 0
 	}
@@ -123,8 +127,8 @@ func (q *processorQueue) grantTurn() {
 
 func (l *lane) countWaiters() int { return l.priority.Len() + l.backlog.Len() }
 
-func (l *lane) addWaiter(client budget.Owner, cost int, hasPriority bool) *waiter {
-	added := &waiter{client: client, arrivedAt: time.Now(), cost: cost, decision: make(chan bool, 1)}
+func (l *lane) addWaiter(from *connection, cost int, hasPriority bool) *waiter {
+	added := &waiter{connection: from, arrivedAt: time.Now(), cost: cost, decision: make(chan bool, 1)}
 	if l.countWaiters() == 0 {
 		l.busySince = added.arrivedAt
 	}
@@ -137,12 +141,12 @@ func (l *lane) addWaiter(client budget.Owner, cost int, hasPriority bool) *waite
 }
 
 // addHandshake refuses the oldest waiters of a lane that is too long for more than a burst.
-func (l *lane) addHandshake(client budget.Owner) *waiter {
+func (l *lane) addHandshake(from *connection) *waiter {
 	if l.priorityClients == nil {
 		l.priorityClients = map[budget.Owner]bool{}
 	}
-	added := l.addWaiter(client, turnCost, !l.priorityClients[client])
-	l.priorityClients[client] = true
+	added := l.addWaiter(from, turnCost, !l.priorityClients[from.origin.client])
+	l.priorityClients[from.origin.client] = true
 	for l.countWaiters() > maxStandingHandshakes && added.arrivedAt.Sub(l.busySince) > maxBurstDuration {
 		l.takeWaiter(&l.backlog, &l.priority).decision <- false
 	}
@@ -155,7 +159,7 @@ func (l *lane) takeWaiter(queues ...*list.List) *waiter {
 		if queue.Len() > 0 {
 			taken := queue.Remove(queue.Front()).(*waiter)
 			if queue == &l.priority {
-				delete(l.priorityClients, taken.client)
+				delete(l.priorityClients, taken.connection.origin.client)
 			}
 			return taken
 		}
@@ -199,9 +203,9 @@ func (c *connection) admitInput(count int, isComplete bool) {
 		}
 		hasWaited = true
 		if state.totalCount > firstInputCount {
-			return inputs.addWaiter(c.origin.client, inputCost, state.count <= maxQuietInputs)
+			return inputs.addWaiter(c, inputCost, state.count <= maxQuietInputs)
 		}
-		return inputs.addWaiter(c.origin.client, firstInputCost, state.count <= maxQuietInputs || time.Since(state.admittedAt) < newConnectionAge)
+		return inputs.addWaiter(c, firstInputCost, state.count <= maxQuietInputs || time.Since(state.admittedAt) < newConnectionAge)
 	})
 	if hasWaited {
 		state.lastAt = time.Now()
@@ -215,7 +219,7 @@ func (c *connection) admitHandshake(isLink bool) error {
 		if isLink {
 			own = &c.gate.linkHandshakes
 		}
-		if !c.gate.processors.waitForTurn(own, func() *waiter { return own.addHandshake(c.origin.client) }) {
+		if !c.gate.processors.waitForTurn(own, func() *waiter { return own.addHandshake(c) }) && !c.isClosed.Load() {
 			c.gate.refusedConnections.Add(1)
 			shedCount.Add(1)
 			network.SendOverloadAlert(c)

@@ -14,6 +14,8 @@ const (
 	// disconnectedTicks is the silence after which a follower gives up a leader that
 	// does not report itself as one. Heartbeats can be two ticks apart.
 	disconnectedTicks = 3
+	// silenceTicks is that silence for any leader. It tolerates a short stall of a busy machine.
+	silenceTicks = electionTicks * 3 / 2
 	// campaignStaggerTicks separates the early campaigns of the nodes, which would
 	// otherwise split the vote.
 	campaignStaggerTicks = 2
@@ -65,9 +67,7 @@ func (l *loop) tickElection() error {
 	status := l.raft.BasicStatus()
 	if leader := l.node.peers[status.Lead]; leader != nil {
 		isDisconnected := l.silentTicks >= disconnectedTicks && leader.report.Load().Role != RoleLeader
-		// Raft's own timeouts are random, and can split the vote. A node that abstains gives Raft no
-		// ticks, and would refuse every candidate for the sake of a dead leader.
-		if isDisconnected || l.silentTicks >= electionTicks {
+		if isDisconnected || l.silentTicks >= silenceTicks {
 			l.scheduleCampaign()
 			return l.raft.ForgetLeader()
 		}
@@ -78,7 +78,8 @@ func (l *loop) tickElection() error {
 	case l.abstains():
 	case isCampaignDue && status.Lead == raft.None && status.RaftState != raft.StateCandidate:
 		return l.raft.Campaign()
-	case l.ticksUntilCampaign > 0 && status.Lead == raft.None && status.RaftState == raft.StateFollower: // It waits for its turn.
+	case status.RaftState == raft.StateFollower && (status.Lead != raft.None || l.ticksUntilCampaign > 0):
+		// Raft's own timeouts are random, and could split the vote.
 	case l.node.tickCount.Load()%computeTimeoutFactor(status, l.log.applied.GetTerm()) == 0:
 		l.raft.Tick()
 	}
@@ -88,7 +89,7 @@ func (l *loop) tickElection() error {
 // computeTimeoutFactor returns by how much Raft's timeouts are lengthened. Terms without a commit
 // show that a round trip takes longer than they do. A partition causes none, because its pre-votes fail.
 func computeTimeoutFactor(status raft.BasicStatus, appliedTerm uint64) uint64 {
-	if status.RaftState == raft.StateFollower && status.Lead != raft.None || status.GetTerm() <= appliedTerm+ordinaryTermCount {
+	if status.GetTerm() <= appliedTerm+ordinaryTermCount {
 		return 1
 	}
 	return min(1+status.GetTerm()-appliedTerm-ordinaryTermCount, maxTimeoutFactor)
