@@ -48,7 +48,9 @@ follower, with a p99 of 1.1 s.
 At 9baeab1, per mover: 7.8 ms, 1.2 signature checks and 6.8 transactions in the arrival phase, and
 13.4 record operations in the release phase. 98 attempts of a change failed, in a run with faults.
 
-## Overload is not solved
+## Overload
+
+[A later design](overload-collapse.md) has solved this.
 
 With all 15 nodes of five relays on one core, `bench/arrival` completes 187 of 200 offered moves per second without a
 failure. At 600, the loaded relays lose their leaders within seconds, and 116 to 125 per second succeed. Its movers do not retry.

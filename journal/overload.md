@@ -37,4 +37,4 @@ The price is that every new HTTPS connection waits in the same backlog, also one
 relay. Open links, IMAP and submission do not. `docs/performance.md` has the figures from an
 idle machine.
 
-The pacing has since been replaced; see `bounds.md`.
+The pacing has since been replaced; see `bounds.md` and `overload-collapse.md`.
