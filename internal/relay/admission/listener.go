@@ -50,7 +50,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		evicted, reason := l.gate.connections.add(accepted, l.gate.limits.Load().ConnectionsPerClient)
 		if evicted != nil {
 			evictionCount.Add(1)
-			evicted.Close()
+			_ = evicted.Close() // Its reader meets any error.
 		}
 		if reason == "" {
 			return accepted, nil

@@ -223,7 +223,7 @@ func (c *connection) admitHandshake(isLink bool) error {
 			c.gate.refusedConnections.Add(1)
 			shedCount.Add(1)
 			network.SendOverloadAlert(c)
-			c.Close()
+			_ = c.Close() // The refusal is the error.
 		}
 		c.input.admittedAt = time.Now()
 	}
