@@ -81,3 +81,8 @@ partner and had its account record. The search on the partners had been limited 
 
 A device learned of a sibling's move from the account record, and the new relay was dead by then. It knew no partner, so it neither asked about the outage nor moved. The former relay's
 partners would not do, since they do not probe the new one. A change now carries three partners from the sign-up. All 16 could fill the record within its 1,000 changes.
+
+## The first target is down when a sibling returns
+
+Without a record relay, only the new relay had the change. A sibling that returned during its outage of 54 s moved to the next target, and the two never merged. Waiting for an unreachable
+target would strand an account whose first target is dead. The mover now writes the record once to all targets, so any that accepts the sibling also shows it the change.

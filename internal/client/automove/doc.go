@@ -39,7 +39,7 @@
 // continues with the claim that it finds. All devices thus adopt the same change if any of
 // those relays answers all of them. Without a working record relay, a device that cannot reach
 // its relay also looks for the record on the partners and suggestions, which thereby see its IP
-// address.
+// address. A device that moves writes the record there once.
 //
 // # Formats
 //

@@ -182,9 +182,17 @@ func (c *Client) replaceAddress(ctx context.Context, replaced profile.Address) e
 		if decision.OnlyRemoves {
 			return c.Moves.SaveReplacement(ctx, replaced, "")
 		}
-		return move.TryTargets(ctx, decision.Targets, func(domain string) (*move.SavedChange, error) {
+		previous, err := c.Records.ReadAccount()
+		if err != nil {
+			return nil, err
+		}
+		saved, err := move.TryTargets(ctx, decision.Targets, func(domain string) (*move.SavedChange, error) {
 			return c.Moves.SaveReplacement(ctx, replaced, domain)
 		})
+		if err == nil {
+			c.LogFailure(ctx, "write the account record to the other targets", c.Records.SpreadAccountRecord(ctx, previous, decision.Targets))
+		}
+		return saved, err
 	})
 	return err
 }

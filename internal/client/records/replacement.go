@@ -100,14 +100,33 @@ func (c *Service) offerClaim(ctx context.Context, a *announce.Account, host stri
 	return offered, false
 }
 
+// hasWorkingRecordRelay ignores the user's own relays.
+func hasWorkingRecordRelay(a *announce.Account) bool {
+	return slices.ContainsFunc(a.State.ListRecordRelays(), func(host string) bool {
+		isOwn := slices.ContainsFunc(a.State.ListAddresses(), func(own profile.Address) bool { return own.Domain() == host })
+		return !isOwn && a.Progress.Copies[host].Failure.Since.IsZero()
+	})
+}
+
+// SpreadAccountRecord follows a move from previous. If that had siblings and no record relay that works, it writes the account
+// record once to hosts, the targets of the move. A sibling then finds the change on any relay that it could move to.
+func (c *Service) SpreadAccountRecord(ctx context.Context, previous *announce.Account, hosts []string) error {
+	a, err := c.ReadAccount()
+	if err != nil || !previous.State.HasSiblings() || hasWorkingRecordRelay(previous) {
+		return err
+	}
+	proxy := c.NewRecordProxy()
+	ctx, cancel := context.WithTimeout(ctx, proxy.GetMergeTimeout())
+	defer cancel()
+	_, err = proxy.MergeCopies(ctx, a, hosts)
+	return err
+}
+
 // SearchAccountRecord merges the copies of the account record on hosts, if the account has no record relay that works.
 // A sibling that has left the same dead relay has written one on its new relay. So may the original of a restored profile have.
 func (c *Service) SearchAccountRecord(ctx context.Context, hosts []string) error {
 	a, err := c.ReadAccount()
-	if err != nil || slices.ContainsFunc(a.State.ListRecordRelays(), func(host string) bool {
-		isOwn := slices.ContainsFunc(a.State.ListAddresses(), func(own profile.Address) bool { return own.Domain() == host })
-		return !isOwn && a.Progress.Copies[host].Failure.Since.IsZero()
-	}) {
+	if err != nil || hasWorkingRecordRelay(a) {
 		return err
 	}
 	keys, saveErrors := c.deriveAccountRecord(), make([]error, len(hosts))
