@@ -1,11 +1,59 @@
 package holder
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/store"
 )
+
+// putStandby stores an upload that is due after StandbyDelay, and then queries all its recipients.
+func (f *fixture) putStandby(number, recipientCount int) []api.TaggedRecipient {
+	upload := f.buildUpload(number, recipientCount, time.Second)
+	upload.IsStandby = true
+	for index := range upload.Groups[0].Recipients {
+		upload.Groups[0].Recipients[index].ID = api.DeliveryID{byte(index + 1)}
+	}
+	_, err := f.holder.Put(f.t.Context(), formatOwner(number), upload)
+	f.requireNoError(err)
+	return upload.Groups[0].Recipients
+}
+
+func TestDomainThatAnswersNoQueryDelaysNoOther(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.synchronize(func() { f.silentDomain = formatRelay(2) })
+		recipients := f.putStandby(0, 200)
+		expectedCount := len(slices.DeleteFunc(slices.Clone(recipients), func(each api.TaggedRecipient) bool { return each.Address.Domain() == formatRelay(2) }))
+		time.Sleep(StandbyDelay + LeaseDuration)
+		if count := f.countDeliveries(); count != expectedCount || count == len(recipients) {
+			t.Errorf("%d of %d deliveries under the first lease, expected the %d to the other domains", count, len(recipients), expectedCount)
+		}
+	})
+}
+
+func TestSlowCommitOfAPostponementIsNoFailure(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.synchronize(func() { f.queryStatus = api.DeliveryRetryAfter })
+		f.putStandby(0, 10)
+		time.Sleep(StandbyDelay)
+		for isQueried := false; !isQueried; f.synchronize(func() { isQueried = f.queryCount > 0 }) {
+			time.Sleep(commitDelay / 4)
+		}
+		time.Sleep(commitDelay / 4)
+		// This shares the commit of the postponement, and outlasts that.
+		f.requireNoError(f.store.Update(t.Context(), func(*store.Tx) error {
+			time.Sleep(RoundInterval + time.Second)
+			return nil
+		}))
+		f.synchronize(func() { f.queryStatus = api.DeliveryAbsent })
+		time.Sleep(2 * RoundInterval)
+		if count := f.countDeliveries(); count != 10 {
+			t.Errorf("%d deliveries two rounds after the commit, expected 10", count)
+		}
+	})
+}
 
 func TestStandbysShareTheirQueriesAndWaitForAnswersWithinALimit(t *testing.T) {
 	const uploadCount, recipientCount = 3, 100
@@ -14,13 +62,7 @@ func TestStandbysShareTheirQueriesAndWaitForAnswersWithinALimit(t *testing.T) {
 			f.synchronize(func() { f.queryStatus = api.DeliveryRetryAfter })
 			time.Sleep(time.Until(roundUp(time.Now(), batchInterval))) // The uploads are then due together.
 			for number := range uploadCount {
-				upload := f.buildUpload(number, recipientCount, time.Second)
-				upload.IsStandby = true
-				for index := range upload.Groups[0].Recipients {
-					upload.Groups[0].Recipients[index].ID = api.DeliveryID{byte(index + 1)}
-				}
-				_, err := f.holder.Put(t.Context(), formatOwner(number), upload)
-				f.requireNoError(err)
+				f.putStandby(number, recipientCount)
 			}
 			time.Sleep(StandbyDelay + RoundInterval/2)
 			f.synchronize(func() {

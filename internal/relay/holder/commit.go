@@ -94,7 +94,7 @@ func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) 
 	if t.hasSent {
 		t.outcome.updateCounters()
 		crashpoint.Reach("relay.outbox.after-release")
-	} else if now = s.clock.Now(); t.outcome.maySend && now.Before(t.leaseEnd) && t.upload.hasReady(t.isOpen, now) {
+	} else if t.outcome.maySend && s.clock.Now().Before(t.leaseEnd) && t.upload.hasReady(t.isOpen, now) {
 		// Otherwise the holder would claim again at once, and no other would get its turn.
 		return errors.New("no group with a ready recipient could be read")
 	}

@@ -51,6 +51,8 @@ type fixture struct {
 	deliveryCount, batchCount int
 	// waitCauses has the local mailboxes that defer mail.
 	waitCauses map[address.Address]api.DeliveryCause
+	// silentDomain, unless empty, answers no query, so a request with one lasts until its timeout.
+	silentDomain string
 	// queryStatus, unless empty, replaces api.DeliveryAbsent.
 	queryStatus                               api.DeliveryStatus
 	queryCount, queryRequestCount, writeCount int
@@ -186,12 +188,21 @@ func (m fixtureMailboxes) Deliver(_ *store.Tx, message envelope.Envelope) ([]env
 	return results, nil
 }
 
-func (f *fixture) queryDeliveries(_ context.Context, _ address.Address, request api.DeliveryRequest) (report api.DeliveryReport, _ error) {
+func (f *fixture) queryDeliveries(ctx context.Context, _ address.Address, request api.DeliveryRequest) (report api.DeliveryReport, _ error) {
+	isTimedOut := false
+	defer func() {
+		if isTimedOut {
+			<-ctx.Done()
+		}
+	}()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.queryRequestCount++
 	for _, query := range request.Queries {
 		answer := api.DeliveryAnswer{Status: cmp.Or(f.queryStatus, api.DeliveryAbsent), Cause: f.waitCauses[query.Address]}
+		if query.Address.Domain() == f.silentDomain {
+			answer.Cause, isTimedOut = api.CauseDomainDown, true
+		}
 		if f.queryCount++; answer.Cause != "" {
 			answer.Status = api.DeliveryWait
 		}

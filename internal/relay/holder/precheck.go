@@ -88,7 +88,7 @@ func (s *Service) runPrecheck(ctx context.Context, check precheck) {
 		report, _ := s.options.QueryDeliveries(ctx, address.UpdateSender(s.options.Domain), api.DeliveryRequest{Queries: queries})
 		for index, query := range queries {
 			answer, t, tag := api.DeliveryAnswer{Status: api.DeliveryRetryAfter}, sources[index].task, sources[index].tag
-			if index < len(report.Answers) && ctx.Err() == nil {
+			if index < len(report.Answers) {
 				answer = report.Answers[index][0]
 			}
 			switch {
