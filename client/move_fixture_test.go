@@ -19,7 +19,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
-	"example.org/vostok/internal/relay/holder"
+	"example.org/vostok/internal/timing"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -211,7 +211,7 @@ func (f *moveFixture) releaseAll() {
 			case <-settled:
 				return
 			case <-time.After(time.Second):
-				f.Clock().Jump(holder.RoundInterval)
+				f.Clock().Jump(timing.RoundInterval)
 			}
 		}
 	}()

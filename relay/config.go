@@ -20,6 +20,7 @@ import (
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/textfile"
+	"example.org/vostok/internal/timing"
 )
 
 // ConfigFileName is the name of the configuration file in a relay directory.
@@ -156,7 +157,7 @@ func NewConfig(directory, domain string) Config {
 		Records:    RecordsConfig{UsesPublicList: true, QuotaBytes: 2 << 30},
 		Federation: FederationConfig{BatchDelay: Duration(3500 * time.Millisecond)},
 		Retention: RetentionConfig{
-			Drain:       Duration(30 * day),
+			Drain:       Duration(timing.DrainDuration),
 			Chat:        Duration(defaults.ChatRetention),
 			Max:         Duration(defaults.MaxRetention),
 			IdleDevice:  Duration(defaults.DeviceIdleLimit),

@@ -5,7 +5,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/timing"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -17,7 +17,7 @@ func TestShortOutageAtTheRetirementVoidsNoForward(t *testing.T) {
 	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}})
 	requireNoError(t, err)
 	relays.WaitUntilSettled()
-	relays.Clock().Jump(30*day - queue.OutageThreshold/2)
+	relays.Clock().Jump(30*day - timing.OutageThreshold/2)
 	relays.Stop(1)
 	sender := relays.CreateAccount(0)
 	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), target.Address))
@@ -25,7 +25,7 @@ func TestShortOutageAtTheRetirementVoidsNoForward(t *testing.T) {
 		destinations := relays.GetStatus(0).Destinations
 		return len(destinations) == 1 && !destinations[0].FailingSince.IsZero()
 	})
-	relays.Clock().Jump(queue.OutageThreshold / 2)
+	relays.Clock().Jump(timing.OutageThreshold / 2)
 	relays.WaitUntil("the address is retired", func() bool { return relays.GetStatus(0).RetiredAddresses == 1 })
 	status, err := relays.Server(0).GetFullStatus(t.Context())
 	if err != nil || status.Census.UnfetchedMessages != 0 {

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/timing"
 	"example.org/vostok/relay"
 )
 
@@ -82,7 +83,7 @@ func TestSenderOnAStockRelayShowsNoConfirmationAndStopsItsLookups(t *testing.T) 
 	if message := alice.syncAfter(2 * ledger.ReportDelay); message.Delivery != client.DeliveryUnconfirmed || len(alice.getStatus().Pending) > 0 {
 		t.Errorf("the delivery is %q and %+v is pending, expected an unconfirmed handover", message.Delivery, alice.getStatus().Pending)
 	}
-	alice.syncAfter(ledger.HandoverTimeout + 24*time.Hour)
+	alice.syncAfter(timing.HandoverTimeout + 24*time.Hour)
 	if lookupCount.Swap(0) == 0 {
 		t.Error("the end of the handover has caused no lookup")
 	}

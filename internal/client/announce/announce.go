@@ -18,17 +18,10 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/ledger"
-)
-
-// Default values of Timers.
-const (
-	DefaultHold          = 12 * time.Minute
-	DefaultFailoverGrace = 5 * time.Minute
+	"example.org/vostok/internal/timing"
 )
 
 const (
-	// giveUpAfter is how long relays keep an upload or a drain.
-	giveUpAfter = 30 * 24 * time.Hour
 
 	// During the first day of an outage, retries are at most maxRetryDelay apart.
 	minRetryDelay   = 5 * time.Second
@@ -46,7 +39,7 @@ type Timers struct {
 }
 
 func (t Timers) withDefaults() Timers {
-	return Timers{Hold: cmp.Or(t.Hold, DefaultHold), FailoverGrace: cmp.Or(t.FailoverGrace, DefaultFailoverGrace)}
+	return Timers{Hold: cmp.Or(t.Hold, timing.Hold), FailoverGrace: cmp.Or(t.FailoverGrace, timing.FailoverGrace)}
 }
 
 // Validate returns an error if a relay would refuse the timers.
@@ -191,9 +184,9 @@ func (a *Account) IsInBurst(timers Timers, now time.Time) bool {
 // change that hides the list replaces them for the first burst after its own uploads
 // have expired: until then, its former holders must see that they are superseded.
 func (a *Account) ComputeKeyEpoch() string {
-	burst := a.State.ListChangesSince(a.State.GetLatestListTime().Add(-2 * DefaultHold))
+	burst := a.State.ListChangesSince(a.State.GetLatestListTime().Add(-2 * timing.Hold))
 	for _, change := range slices.Backward(a.State.Changes) {
-		if change.Hides() && len(burst) > 0 && burst[0].Time.Time().Sub(change.Time.Time()) > giveUpAfter {
+		if change.Hides() && len(burst) > 0 && burst[0].Time.Time().Sub(change.Time.Time()) > timing.UploadLifetime {
 			return string(change.ID)
 		}
 	}

@@ -17,14 +17,11 @@ import (
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
-const (
-	// deathThreshold is the outage after which a device no longer waits for a relay's reply to an update.
-	deathThreshold = 10 * time.Minute
-	// summaryDelay is the time from the release to the summary, which spares the writes during a surge.
-	summaryDelay = time.Hour
-)
+// summaryDelay is the time from the release to the summary, which spares the writes during a surge.
+const summaryDelay = time.Hour
 
 // ContactState says what is known about one contact's update.
 type ContactState string
@@ -94,7 +91,7 @@ type Assessment struct {
 	replaced, successors []release.Tag
 	// deviceReleaseAt is when this device sends, if no relay takes uploads.
 	deviceReleaseAt time.Time
-	// deathAt is when the next outage reaches deathThreshold, or zero.
+	// deathAt is when the next outage reaches timing.OutageThreshold, or zero.
 	deathAt time.Time
 	// lacksExclusion means that a holder can still send to a blocked or deleted contact.
 	lacksExclusion bool
@@ -123,7 +120,7 @@ type holdings struct {
 	inFlight release.TagSet
 	// isReleaseNear is Evidence.MayBeReleased.
 	isReleaseNear bool
-	// down has the start of each outage, and dead the domains for which it has reached deathThreshold.
+	// down has the start of each outage, and dead the domains for which it has reached timing.OutageThreshold.
 	down       map[string]time.Time
 	dead       map[string]bool
 	exceptions map[address.Address]api.UndeliveredRecipient
@@ -132,7 +129,7 @@ type holdings struct {
 // addOutage records that a relay had not reached domain for duration at observedAt.
 func (h holdings) addOutage(domain string, observedAt time.Time, duration api.Duration) {
 	h.down[domain] = clock.Earliest(h.down[domain], observedAt.Add(-time.Duration(duration)))
-	h.dead[domain] = h.dead[domain] || time.Duration(duration) >= deathThreshold
+	h.dead[domain] = h.dead[domain] || time.Duration(duration) >= timing.OutageThreshold
 }
 
 // computeFailoverTime returns until when a holder that does not answer is relied on.
@@ -159,7 +156,7 @@ func (e *Evidence) collectHoldings(view *View, timers Timers, now time.Time) hol
 		}
 		for domain, outage := range status.Down {
 			// The outage that a silent holder has listed may have ended.
-			if report.Failure.Since.IsZero() || time.Duration(outage) >= deathThreshold {
+			if report.Failure.Since.IsZero() || time.Duration(outage) >= timing.OutageThreshold {
 				all.addOutage(domain, report.At, outage)
 			}
 		}
@@ -245,7 +242,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 	}
 	result.Domains, result.standbyFailure = slices.Sorted(maps.Keys(domains)), e.findStandbyFailure(a)
 	for domain, since := range all.down {
-		if deathAt := since.Add(deathThreshold + time.Second); !all.dead[domain] && now.Before(deathAt) {
+		if deathAt := since.Add(timing.OutageThreshold + time.Second); !all.dead[domain] && now.Before(deathAt) {
 			result.deathAt = clock.Earliest(result.deathAt, deathAt)
 		}
 	}
@@ -278,7 +275,7 @@ func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(*taggedContac
 	summary, changedAt := a.State.GetRelease().Summary, a.State.GetLatestListTime()
 	isExpired := summary != nil && a.HaveUploadsExpired(now)
 	isHidden := len(e.Offered)+len(e.Delivered) > 0 &&
-		slices.ContainsFunc(a.State.ListChangesSince(changedAt.Add(-giveUpAfter)), func(change account.Change) bool { return change.RetiresLocator })
+		slices.ContainsFunc(a.State.ListChangesSince(changedAt.Add(-timing.UploadLifetime)), func(change account.Change) bool { return change.RetiresLocator })
 	return func(contact *taggedContact) bool {
 		isTooLate := isExpired && contact.index >= a.Progress.AdoptionContactCount
 		if contact.isTracked || !isTooLate && (!isHidden || !contact.LastSeen.After(changedAt)) {

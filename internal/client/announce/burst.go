@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // DueVersion is a version of the relay list with the end of its burst's hold.
@@ -46,7 +47,7 @@ func (a *Account) ListRecentVersions(timers Timers) []DueVersion {
 		for _, known := range [][]account.Change{changes[:index+1], append(changes[:knownCount:knownCount], changes[index])} {
 			state := &account.State{Changes: known}
 			earlier := DueVersion{state.RequiredVersion(), computeDueTime(state, timers), state}
-			if earlier.Version != 0 && earlier.Version < versions[0].Version && versions[0].DueAt.Sub(earlier.DueAt) < giveUpAfter {
+			if earlier.Version != 0 && earlier.Version < versions[0].Version && versions[0].DueAt.Sub(earlier.DueAt) < timing.UploadLifetime {
 				versions = append(versions, earlier)
 			}
 		}
@@ -87,7 +88,7 @@ func (a *Account) canSupersedeByRecord(timers Timers) bool {
 
 // HaveUploadsExpired reports whether a contact who turns up at now needs a reopening to get the update.
 func (a *Account) HaveUploadsExpired(now time.Time) bool {
-	return now.Sub(a.State.GetLatestListTime()) > giveUpAfter
+	return now.Sub(a.State.GetLatestListTime()) > timing.UploadLifetime
 }
 
 // ComputeLateSenderScope returns the scope of that reopening for the address with tag. It differs

@@ -7,6 +7,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/timing"
 )
 
 func TestLateUploadGivesHolderAndStandbyTheSameHold(t *testing.T) {
@@ -24,7 +25,7 @@ func TestRecentVersionsIncludeThoseOfConcurrentChanges(t *testing.T) {
 	if err := sibling.State.AddChange(change); err != nil {
 		t.Fatal(err)
 	}
-	dueAt := firstMoveAt.Add(DefaultHold)
+	dueAt := firstMoveAt.Add(timing.Hold)
 	expected := []DueVersion{{Version: sibling.State.RequiredVersion(), DueAt: dueAt.Add(time.Minute)}, {Version: merged.State.RequiredVersion(), DueAt: dueAt}}
 	merged.State.Merge(sibling.State)
 	isEqual := func(first, second DueVersion) bool {

@@ -8,6 +8,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/timing"
 )
 
 var firstMoveAt = time.Unix(1_800_000_000, 0)
@@ -29,7 +30,7 @@ func newMovedAccount(t testing.TB, offsets ...time.Duration) *Account {
 
 func TestChangeDatedInThePastDoesNotShortenTheNextHold(t *testing.T) {
 	burst := newMovedAccount(t, 0, -72*time.Hour, 21*time.Minute).ListRecentVersions(Timers{})[0]
-	if actual, expected := burst.DueAt.Sub(firstMoveAt), 21*time.Minute+DefaultHold; actual != expected {
+	if actual, expected := burst.DueAt.Sub(firstMoveAt), 21*time.Minute+timing.Hold; actual != expected {
 		t.Errorf("the release is at %v, expected %v", actual, expected)
 	}
 }

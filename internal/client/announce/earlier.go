@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // EarlierRedirect uploads, under a version of an earlier burst, the new addresses of contacts whose
@@ -144,7 +145,7 @@ func (r *EarlierRedirect) addFailedFormers(contacts []pendingContact, status *ap
 	isHeld := func(target Target) bool { return status.Held.Contains(target.Tag) }
 	mayArrive := func(target Target) bool {
 		outage, isDown := all.outages[target.Address.Domain()]
-		return isHeld(target) && (!isDown || all.inFlight.Contains(target.Tag) && outage < deathThreshold)
+		return isHeld(target) && (!isDown || all.inFlight.Contains(target.Tag) && outage < timing.OutageThreshold)
 	}
 	for _, contact := range contacts {
 		switch {

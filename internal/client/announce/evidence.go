@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // Evidence is what one device has seen of the announcement of one version. Losing it
@@ -284,7 +285,7 @@ func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, 
 		e.NextCheck = clock.Earliest(e.NextCheck, assessment.standbyFailure.computeRetry(timers, now))
 	}
 	if assessment.NeedsQueries() {
-		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(maxCheckInterval))
+		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(timing.MaxCheckInterval))
 	}
 	switch {
 	case assessment.IsHeldByDevice && now.Before(assessment.deviceReleaseAt):
@@ -293,7 +294,7 @@ func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, 
 		e.NextCheck = clock.Earliest(e.NextCheck, e.HoldEnd.Add(timers.minHold()))
 	case len(assessment.pending) > 0 || assessment.Stage != StageServed:
 		// A holder that dies is replaced within half of the time for reach.
-		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(min(max(age/8, timers.Hold/4), maxCheckInterval)))
+		e.NextCheck = clock.Earliest(e.NextCheck, now.Add(min(max(age/8, timers.Hold/4), timing.MaxCheckInterval)))
 	case age < summaryDelay:
 		e.NextCheck = clock.Earliest(e.NextCheck, e.HoldEnd.Add(summaryDelay))
 	}
@@ -303,6 +304,3 @@ func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, 
 func (e *Evidence) RequestCheck(timers Timers, now time.Time) {
 	e.NextCheck = clock.Earliest(e.NextCheck, now.Add(timers.withDefaults().minHold()))
 }
-
-// maxCheckInterval bounds the time between two checks while a contact is pending.
-const maxCheckInterval = 15 * time.Minute

@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 var failoverTagger = release.NewTagger([32]byte{})
@@ -28,7 +29,7 @@ type failover struct {
 // newFailover takes the holder's last listing, or nil, and what the other relay has read.
 func newFailover(t *testing.T, listed *api.UploadStatus, published SkipList) *failover {
 	f := &failover{account: newMovedAccount(t, 0), now: firstMoveAt.Add(20 * time.Minute)}
-	f.evidence = Evidence{Version: f.account.State.RequiredVersion(), HoldEnd: firstMoveAt.Add(DefaultHold)}
+	f.evidence = Evidence{Version: f.account.State.RequiredVersion(), HoldEnd: firstMoveAt.Add(timing.Hold)}
 	mailboxes := f.account.ListMailboxes()
 	if listed != nil {
 		listed.Version = f.evidence.Version
@@ -61,7 +62,7 @@ func newMovedContact(name string) (Contact, api.Redirect) {
 func TestFailoverMakesNewAddressesConditional(t *testing.T) {
 	var contacts []Contact
 	redirects := map[string]api.Redirect{}
-	listed := api.UploadStatus{Down: map[string]api.Duration{"down.test": api.Duration(time.Minute), "dead.test": api.Duration(deathThreshold)}}
+	listed := api.UploadStatus{Down: map[string]api.Duration{"down.test": api.Duration(time.Minute), "dead.test": api.Duration(timing.OutageThreshold)}}
 	for _, name := range []string{"first", "second", "down", "dead"} {
 		contact, redirect := newMovedContact(name)
 		contacts, redirects[name], listed.Held = append(contacts, contact), redirect, listed.Held.Union(redirect.Former)

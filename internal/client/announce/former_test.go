@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // A merge of the contact's concurrent changes can bring a removed address back.
@@ -24,7 +25,7 @@ func TestContactWhoReturnsToASkippedAddressIsPending(t *testing.T) {
 	evidence.Follow(a)
 	evidence.ApplyAnswer(Answer{Mailbox: a.ListMailboxes()[0], Uploads: []api.UploadStatus{{
 		Version: evidence.Version, RecipientCount: 1, Skip: release.TagSet{first}, Held: release.TagSet{second},
-		Down: map[string]api.Duration{"b.test": api.Duration(deathThreshold)},
+		Down: map[string]api.Duration{"b.test": api.Duration(timing.OutageThreshold)},
 	}}}, firstMoveAt)
 	assessment := evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
 	if pending := assessment.ListPendingTags(); !slices.Equal(pending, release.TagSet{first}) || !slices.Equal(assessment.skip, release.TagSet{second}) {
@@ -103,13 +104,13 @@ func TestLaterVersionOfABurstInheritsReplacedAddresses(t *testing.T) {
 		"contact has returned since": {[]address.Address{"second@b.test"}, first},
 	} {
 		contact := Contact{Contact: keyupdate.Contact{Fingerprint: "contact", Addresses: []address.Address{"first@a.test"}, LastSeen: firstMoveAt}, FormerAddresses: test.former}
-		evidence := Evidence{Version: a.State.RequiredVersion(), HoldEnd: firstMoveAt.Add(DefaultHold)}
+		evidence := Evidence{Version: a.State.RequiredVersion(), HoldEnd: firstMoveAt.Add(timing.Hold)}
 		answers := []Answer{{Mailbox: a.ListMailboxes()[0], Uploads: []api.UploadStatus{{
 			Version: evidence.Version - 61, RecipientCount: 1, Held: release.TagSet{second}, Skip: release.TagSet{first}, Replaced: release.TagSet{first},
 		}}}}
 		now := firstMoveAt.Add(time.Minute)
 		assessment := evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), answers, Timers{}, now)
-		if missing := evidence.PlanUploads(a, assessment, answers, DefaultHold, Timers{}, now).Steps[0].Missing; !slices.Equal(missing, release.TagSet{test.expected}) {
+		if missing := evidence.PlanUploads(a, assessment, answers, timing.Hold, Timers{}, now).Steps[0].Missing; !slices.Equal(missing, release.TagSet{test.expected}) {
 			t.Errorf("%s: the upload has %v, expected %v", name, missing, test.expected)
 		}
 	}

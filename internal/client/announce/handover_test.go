@@ -8,6 +8,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/timing"
 )
 
 func TestUpdateWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
@@ -58,7 +59,7 @@ func TestUpdateIsSentAgainAfterALossHoweverLateTheUpgrade(t *testing.T) {
 	for originOffset, expectedCount := range map[time.Duration]int{-time.Minute: 0, time.Hour: 1} {
 		m := newTrackedMove(t, 2)
 		m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
-		m.input.Now, m.input.Domains = firstMoveAt.Add(2*giveUpAfter), ledger.Domains{}
+		m.input.Now, m.input.Domains = firstMoveAt.Add(2*timing.UploadLifetime), ledger.Domains{}
 		if assessment, _, _ := m.runPass(t, nil); !slices.Contains(assessment.Domains, "relay0.test") {
 			t.Fatalf("the first pass reads the lineages of %v, expected that of relay0.test", assessment.Domains)
 		}
@@ -74,7 +75,7 @@ func TestUpdateFollowsAContactOffADeadRelayHoweverLateTheUpgrade(t *testing.T) {
 	m := newTrackedMove(t, 1)
 	m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
 	m.contacts[0].Addresses, m.contacts[0].FormerAddresses = []address.Address{"user@other.test"}, m.contacts[0].Addresses
-	m.input.Now = firstMoveAt.Add(2 * giveUpAfter)
+	m.input.Now = firstMoveAt.Add(2 * timing.UploadLifetime)
 	m.input.Domains = ledger.Domains{"relay0.test": {State: api.DomainDown}, "other.test": {State: api.DomainUp, Lineage: api.Lineage{{Epoch: 1}}}}
 	var assessment *Assessment
 	for range 3 { // The outage and the absence each have to last.

@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // The holders are responsible for an update until a relay has confirmed it. This file then
@@ -232,7 +233,7 @@ func (t *tracker) findReceipt(contact *taggedContact, target Target) (ledger.Rec
 }
 
 // awaitRestart reports whether the relay of the receipt is down, and may only be restarting. That of a former
-// address gets deathThreshold, because its drain would repeat a resend. The device may not run again soon after a
+// address gets timing.OutageThreshold, because its drain would repeat a resend. The device may not run again soon after a
 // forced pass, which therefore counts from the contact's move: a relay that had run since would have forwarded the update.
 func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery) (end time.Time, isRestarting bool) {
 	domain := delivery.Receipt.Address.Domain()
@@ -244,7 +245,7 @@ func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery)
 		since = t.input.Now
 	}
 	t.downSince[domain] = since
-	timeout := deathThreshold
+	timeout := timing.OutageThreshold
 	switch isListed := contact.isListed(delivery.Receipt.Address); {
 	case isListed && (t.input.IsForced || delivery.State != ledger.StateDelivered):
 		return time.Time{}, false

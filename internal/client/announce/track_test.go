@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // trackedMove is a device whose holder has reached all contacts, with a receipt of the epoch 1.
@@ -27,7 +28,7 @@ type trackedMove struct {
 func newTrackedMove(t testing.TB, contactCount int) *trackedMove {
 	const domainCount = 300
 	m := &trackedMove{account: newMovedAccount(t, 0), input: ledger.Input{Now: firstMoveAt.Add(time.Hour), Domains: ledger.Domains{}}}
-	m.evidence = &Evidence{Version: m.account.State.RequiredVersion(), HoldEnd: firstMoveAt.Add(DefaultHold)}
+	m.evidence = &Evidence{Version: m.account.State.RequiredVersion(), HoldEnd: firstMoveAt.Add(timing.Hold)}
 	status := api.UploadStatus{Version: m.evidence.Version, HasIDs: true, Receipts: map[string]api.Position{}}
 	for index := range contactCount {
 		domain := fmt.Sprintf("relay%d.test", index%domainCount)

@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 	defaultUrgentSpread = time.Hour
 	defaultMinOutage    = 3 * day
 	// minRelaxedNotice leaves a whole drain after the last move of defaultSpread.
-	minRelaxedNotice = 32 * day
+	minRelaxedNotice = defaultSpread + timing.DrainDuration
 	// maxLeadTime is the start of a spread in which nobody moves: online users are told first,
 	// and an operator can still correct a notice.
 	maxLeadTime = 5 * time.Minute

@@ -25,10 +25,10 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
-	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/pgppacket"
 	"example.org/vostok/internal/format/vcard"
+	"example.org/vostok/internal/timing"
 )
 
 // buildDated is buildChat with the Date of message.
@@ -241,7 +241,7 @@ func TestContactStaysEligibleUnderAWrongClockOrAnOldCard(t *testing.T) {
 		{UID: 1, ArrivedAt: arrivedAt, Raw: d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: "hello"})},
 	}))
 	for _, user := range []certtest.User{bob, carol, dave} {
-		if seenAt := d.mustGetContact(user).LastSeen; arrivedAt.Sub(seenAt) > keyupdate.MaxContactAge {
+		if seenAt := d.mustGetContact(user).LastSeen; arrivedAt.Sub(seenAt) > timing.MaxContactAge {
 			t.Errorf("%s was last seen at %v", user.Address, seenAt)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/dsn"
+	"example.org/vostok/internal/timing"
 )
 
 // maxRetryAfter bounds the delay that a relay can ask for.
@@ -107,7 +108,7 @@ func (d *decider) findEvidence() (evidence Receipt) {
 	for _, target := range d.Targets {
 		timeout := ReportDelay
 		if target.Problem == ProblemDelayed {
-			timeout = HandoverTimeout
+			timeout = timing.HandoverTimeout
 		}
 		if evidence.Address == "" && d.Receipt.Address == "" && d.isAtStockRelay(target) && !d.computeDueTime(target.SubmittedAt, timeout).After(d.input.Now) {
 			evidence = Receipt{Address: target.Address}

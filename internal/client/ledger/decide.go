@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	FirstQueryDelay = 2 * time.Second
 	// ForwardDelay is the least time for which a delivery must be absent if a drain may still forward it.
 	ForwardDelay = 10 * time.Minute
-	// HandoverTimeout is how long a handover stays open.
-	HandoverTimeout = 30 * day
 	// MaxSubmissionCount submissions to one address take about 30 days.
 	MaxSubmissionCount = 38
 	// ReportDelay is the time within which a stock relay reports (RFC 3464) on a message that it cannot deliver.
@@ -248,12 +247,12 @@ func (d *decider) findRefusal() (refusal string) {
 	return refusal
 }
 
-// decideHandover looks the recipient up after HandoverTimeout, and closes a day later. A clock that was set back restarts the timer.
+// decideHandover looks the recipient up after timing.HandoverTimeout, and closes a day later. A clock that was set back restarts the timer.
 func (d *decider) decideHandover() {
 	now := d.input.Now
 	d.State, d.Reason, d.Resend, d.CheckedAt = StateDelivered, "", Resend{}, clock.Earliest(d.CheckedAt, now)
 	switch {
-	case d.RecheckCount == 0 && d.waitUntil(d.computeDailyTime(d.CheckedAt, HandoverTimeout)):
+	case d.RecheckCount == 0 && d.waitUntil(d.computeDailyTime(d.CheckedAt, timing.HandoverTimeout)):
 	case d.RecheckCount == 0:
 		d.CheckedAt, d.RecheckCount, d.NeedsLookup, d.ReviewAt = now, 1, true, now.Add(day)
 	case !d.waitUntil(d.CheckedAt.Add(day)):

@@ -6,14 +6,11 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/timing"
 )
 
-const (
-	// drainDuration is how long a device fetches from a relay that states no end.
-	drainDuration = 30 * 24 * time.Hour
-	// maxCountedGap keeps a clock that jumps ahead from ending a drain.
-	maxCountedGap = 8 * 24 * time.Hour
-)
+// maxCountedGap keeps a clock that jumps ahead from ending a drain.
+const maxCountedGap = 8 * 24 * time.Hour
 
 // drainBackoff can be slow, because a new connection to the mailbox ends the wait.
 var drainBackoff = clock.Backoff{Initial: 5 * time.Second, Max: time.Hour}
@@ -115,10 +112,12 @@ func (d Drain) ComputeDueTime(goal DrainGoal, force bool, now time.Time) time.Ti
 }
 
 // MayEndByFailure reports whether the next failure can be the one that ends the drain.
-func (d Drain) MayEndByFailure() bool { return d.Unanswered >= drainDuration-maxCountedGap }
+func (d Drain) MayEndByFailure() bool { return d.Unanswered >= timing.DrainDuration-maxCountedGap }
 
 // HasTimedOut reports whether the drain has ended because its relay did not answer.
-func (d Drain) HasTimedOut() bool { return d.Ended && d.isFailing() && d.Unanswered >= drainDuration }
+func (d Drain) HasTimedOut() bool {
+	return d.Ended && d.isFailing() && d.Unanswered >= timing.DrainDuration
+}
 
 // NeedsOrder reports whether the request of goal, which returned err, has to go by mail. A
 // request without targets never does: the mail would show the new address.
@@ -164,10 +163,10 @@ func (d *Drain) ApplyReply(goal DrainGoal, reply DrainReply, now time.Time) {
 	case errors.Is(err, api.ErrUnsupported):
 		// The relay cannot forward, so the device only keeps fetching.
 		d.Unanswered = max(d.Unanswered, time.Nanosecond)
-		d.EndsAt, d.Ended = now.Add(drainDuration-d.Unanswered), d.Ended || d.Unanswered >= drainDuration
+		d.EndsAt, d.Ended = now.Add(timing.DrainDuration-d.Unanswered), d.Ended || d.Unanswered >= timing.DrainDuration
 	default:
 		d.Failure = DrainFailure{Reason: err.Error(), Count: previous.Failure.Count + 1}
-		d.Ended = d.Ended || goal.State == AddressDraining && reply.IsDeviceOnline && d.Unanswered >= drainDuration
+		d.Ended = d.Ended || goal.State == AddressDraining && reply.IsDeviceOnline && d.Unanswered >= timing.DrainDuration
 	}
 }
 
@@ -201,10 +200,10 @@ func (d *Drain) ApplyRepeat(goal DrainGoal, status api.DrainStatus, err error, n
 	return nil
 }
 
-// StopFetching sets Ended, and ends the assertion of the retirement. A drain that was ordered only by mail is taken to last drainDuration from now.
+// StopFetching sets Ended, and ends the assertion of the retirement. A drain that was ordered only by mail is taken to last timing.DrainDuration from now.
 func (d *Drain) StopFetching(now time.Time) {
 	d.IsDue, d.Receipt, d.Unanswered = false, api.Position{}, 0
 	if d.Ended = true; d.EndsAt.IsZero() && d.OrderedVersion != 0 {
-		d.EndsAt = now.Add(drainDuration)
+		d.EndsAt = now.Add(timing.DrainDuration)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/timing"
 )
 
 // overdueMargin lets a device that is online at the end of a drain ask the relay as usual.
@@ -21,7 +22,7 @@ type Removal struct {
 // may have another owner by now, who must get no targets.
 func (d Drain) IsOverdue(removal Removal, now time.Time) bool {
 	deadline := now.Add(-overdueMargin)
-	return !d.Ended && !d.IsFetchOnly && now.Sub(d.At) > maxCountedGap && d.EndsAt.Before(deadline) && removal.At.Add(drainDuration).Before(deadline)
+	return !d.Ended && !d.IsFetchOnly && now.Sub(d.At) > maxCountedGap && d.EndsAt.Before(deadline) && removal.At.Add(timing.DrainDuration).Before(deadline)
 }
 
 // ApplyOverdue stops the requests of a drain for which IsOverdue is true. isVostokRelay says whether its relay
@@ -36,7 +37,7 @@ func (d *Drain) ApplyOverdue(removal Removal, isVostokRelay bool) {
 		*d = Drain{Version: uint32(removal.At.Unix()), Ended: true, IsDue: true}
 	default:
 		*d = Drain{
-			Version: d.Version, Receipt: d.Receipt, Forwarding: d.Forwarding, Ended: true, Unanswered: drainDuration,
+			Version: d.Version, Receipt: d.Receipt, Forwarding: d.Forwarding, Ended: true, Unanswered: timing.DrainDuration,
 			LastFetch: FetchFailures{Count: 1}, // It waits for the answer.
 			Failure:   DrainFailure{Reason: "the drain should have ended while this device was offline"},
 		}
@@ -49,7 +50,7 @@ var ErrPrematureRetirement = errors.New("the drain has not lasted 30 days")
 // FindAssumedEnd returns the end of a drain whose retirement rests on the device's clock alone. It
 // may not even have started, so other clocks must confirm that this time has passed.
 func (d Drain) FindAssumedEnd() (end time.Time, isAssumed bool) {
-	return time.Unix(int64(d.Version), 0).Add(drainDuration), d.Ended && d.IsDue && !d.HasAnswered() && !d.HasTimedOut()
+	return time.Unix(int64(d.Version), 0).Add(timing.DrainDuration), d.Ended && d.IsDue && !d.HasAnswered() && !d.HasTimedOut()
 }
 
 // HasAnswered reports whether the relay has confirmed the drain, which only a Vostok relay does.

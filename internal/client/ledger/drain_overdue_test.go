@@ -6,14 +6,15 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/timing"
 )
 
 func TestOverdueDrainOfAStockRelayIsStillFetched(t *testing.T) {
 	removal, goal := Removal{At: time.Unix(1e9, 0), IsOwn: true}, DrainGoal{Request: api.DrainRequest{Version: 1}}
 	var drain Drain
 	drain.ApplyReply(goal, DrainReply{Err: api.ErrUnsupported}, removal.At)
-	now := removal.At.Add(2 * drainDuration) // The clock may be wrong.
-	if !drain.IsOverdue(removal, now) || drain.IsOverdue(removal, removal.At.Add(drainDuration)) {
+	now := removal.At.Add(2 * timing.DrainDuration) // The clock may be wrong.
+	if !drain.IsOverdue(removal, now) || drain.IsOverdue(removal, removal.At.Add(timing.DrainDuration)) {
 		t.Fatalf("IsOverdue is wrong for %+v", drain)
 	}
 	drain.ApplyOverdue(removal, false)

@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/timing"
 )
 
 var (
@@ -49,7 +50,7 @@ func TestRepeatedRequestChangesOnlyWhatTheRelayHasChanged(t *testing.T) {
 
 func TestRetirementIsDueUntilTheRelayAnswersAndAfterItsLoss(t *testing.T) {
 	goal, receipt := DrainGoal{State: AddressRetired, Request: api.DrainRequest{Version: 2}}, api.Position{Epoch: 1, Sequence: 5}
-	drain := Drain{Version: 2, At: now, Ended: true, Unanswered: drainDuration, Failure: DrainFailure{Reason: "unreachable"}}
+	drain := Drain{Version: 2, At: now, Ended: true, Unanswered: timing.DrainDuration, Failure: DrainFailure{Reason: "unreachable"}}
 	for range 100 {
 		drain.ApplyReply(goal, DrainReply{Err: errUnreachable}, now)
 	}

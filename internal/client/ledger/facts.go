@@ -7,9 +7,6 @@ import (
 	"example.org/vostok/internal/address"
 )
 
-// DeathThreshold is the time without contact after which one of the user's relays may have died with its mail.
-const DeathThreshold = 10 * time.Minute
-
 // Relay is one of the user's addresses, as a way to send.
 type Relay struct {
 	Address address.Address

@@ -7,14 +7,13 @@ import (
 
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/timing"
 )
 
-// maxPromptLookups at the longest interval take 30 days, which is how long relays
-// keep trying to deliver. Later ones are daily.
-const maxPromptLookups = 30 * 24 * 4
+// maxPromptLookups at the longest interval take as long as relays keep trying to deliver. Later ones are daily.
+const maxPromptLookups = int(timing.QueueLifetime / timing.MaxLookupInterval)
 
-// lookupBackoff leaves half of the 30 minutes for reach to the delivery.
-var lookupBackoff = clock.Backoff{Initial: 4 * time.Second, Max: 15 * time.Minute}
+var lookupBackoff = clock.Backoff{Initial: 4 * time.Second, Max: timing.MaxLookupInterval}
 
 // Lookup is the schedule of the lookups of one contact. It counts them instead of
 // measuring the age of the failure, so that a wrong clock cannot lengthen an interval.

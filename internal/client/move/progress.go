@@ -12,10 +12,8 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
-
-// stockRetention is how long a stock relay keeps an update that nobody fetches.
-const stockRetention = 20 * 24 * time.Hour
 
 // GetProgress returns the progress of the newest change, with times on the device's
 // clock. With refresh it asks the relays first. It stores and uploads nothing.
@@ -120,7 +118,7 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	if err != nil {
 		return err
 	}
-	expiredAt := a.State.GetLatestListTime().Add(stockRetention)
+	expiredAt := a.State.GetLatestListTime().Add(timing.StockRetention)
 	if contact.LastSeen.After(expiredAt) {
 		return nil // The contact's earlier message had this effect, or made them a late contact.
 	}

@@ -9,11 +9,12 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/timing"
 )
 
 // longAbsence is the length of a drain. A sibling may have left the device's relays that long ago, and
 // their domains may have other owners, who must get neither the password nor the recipients of its mail.
-const longAbsence = 30 * 24 * time.Hour
+const longAbsence = timing.DrainDuration
 
 // absenceCheck makes concurrent callers wait for one read.
 type absenceCheck struct {

@@ -23,6 +23,7 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/client/submit"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/timing"
 )
 
 // The values of chat.HeaderContactSync for the mail of this package.
@@ -152,7 +153,7 @@ func (c schedule) computeDigestTime(facts ledger.Facts, now time.Time) time.Time
 	}
 	due := c.ComparedAt.Add(digestInterval)
 	for _, relay := range facts.Relays {
-		deadAt := relay.FailingSince.Add(ledger.DeathThreshold)
+		deadAt := relay.FailingSince.Add(timing.OutageThreshold)
 		if relay.IsFailing() && facts.HasWorkingRoute() && deadAt.After(c.ComparedAt) && deadAt.Before(due) {
 			due = deadAt
 		}

@@ -7,6 +7,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/timing"
 )
 
 // In deliveries, record has a ledger.Delivery as JSON, without state and reason. The
@@ -69,7 +70,7 @@ func migrateDeliveries(tx *Tx) error {
 	}
 	// A clock that was ahead at one of the two must not make all deliveries old.
 	lastUse, _, err := getRow(tx, decodeColumn[int64],
-		"SELECT min((SELECT coalesce(max(acknowledged_at), 0) FROM mailboxes), (SELECT coalesce(max(submitted_at), 0) + ? FROM attempts))", ledger.HandoverTimeout.Milliseconds()+1)
+		"SELECT min((SELECT coalesce(max(acknowledged_at), 0) FROM mailboxes), (SELECT coalesce(max(submitted_at), 0) + ? FROM attempts))", timing.HandoverTimeout.Milliseconds()+1)
 	if err == nil {
 		err = tx.executeScript(deliverySchema + "DELETE FROM deliveries;")
 	}
@@ -116,7 +117,7 @@ func convertAttempts(row releasedDelivery, attempts []releasedAttempt, lastUse t
 		}
 	}
 	// A delivery with a reason is open whatever its age, because the relay that took it has died.
-	isOld := lastUse.Sub(converted.CheckedAt) > ledger.HandoverTimeout
+	isOld := lastUse.Sub(converted.CheckedAt) > timing.HandoverTimeout
 	if row.State == ledger.StateDelivered && converted.Receipt.Address == "" || converted.Receipt.Address != "" && isOld && row.Reason == "" && !row.isQueued {
 		return ledger.Delivery{State: ledger.StateClosed}
 	}

@@ -7,15 +7,11 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/timing"
 )
 
-const (
-	// MaxContacts is the greatest number of contacts that get an update.
-	MaxContacts = 5000
-	// MaxContactAge is the longest time since a contact was last seen for which
-	// it stays eligible: three years, counting a leap day.
-	MaxContactAge = (3*365 + 1) * 24 * time.Hour
-)
+// MaxContacts is the greatest number of contacts that get an update.
+const MaxContacts = 5000
 
 // Contact is a candidate for an update.
 type Contact struct {
@@ -29,11 +25,11 @@ type Contact struct {
 }
 
 // SelectEligible returns the MaxContacts most recently seen candidates that are
-// not blocked, have an address, and were seen within MaxContactAge of now. The
+// not blocked, have an address, and were seen within timing.MaxContactAge of now. The
 // result is sorted by fingerprint, so it depends on neither the order of
 // candidates nor, beyond eligibility, on activity.
 func SelectEligible(candidates []Contact, now time.Time) []Contact {
-	oldest := now.Add(-MaxContactAge)
+	oldest := now.Add(-timing.MaxContactAge)
 	eligible := make([]Contact, 0, len(candidates))
 	for _, candidate := range candidates {
 		if !candidate.Blocked && len(candidate.Addresses) > 0 && !candidate.LastSeen.Before(oldest) {

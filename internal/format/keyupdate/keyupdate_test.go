@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/timing"
 )
 
 const updateSender = "keyupdate@relay2.test"
@@ -67,7 +68,7 @@ func TestSelectEligibleKeepsTheFreshest5000(t *testing.T) {
 	}
 	candidates[0].Blocked = true
 	candidates[1].Addresses = nil
-	candidates[2].LastSeen = now.Add(-MaxContactAge - time.Second)
+	candidates[2].LastSeen = now.Add(-timing.MaxContactAge - time.Second)
 	expected := slices.Clone(candidates[3:5003])
 	slices.Reverse(candidates)
 	if actual := SelectEligible(candidates, now); !reflect.DeepEqual(actual, expected) {

@@ -32,6 +32,7 @@ import (
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 // startGraceDivisor sets the part of Options.Duration for which a relay retires no
@@ -249,7 +250,7 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 			}
 		}
 		// The result is permanent, so a target that is only restarting must count.
-		current.forwardedUID = s.getForwardedUID(current, queue.OutageThreshold)
+		current.forwardedUID = s.getForwardedUID(current, timing.OutageThreshold)
 		if hasQuarantinedMail, err := s.options.Mailboxes.HasQuarantinedMail(tx, current.owner); err != nil {
 			return err
 		} else if hasQuarantinedMail && len(current.targets) > 0 { // It will return too late to be forwarded.

@@ -32,7 +32,8 @@ const rowVersion, retryRowVersion, untrackedRowVersion = 5, 4, 2
 // scanPageSize rows are read in one view.
 const scanPageSize = 16 << 10
 
-// defaultDuration is the length of a drain in a row that lacks its start.
+// defaultDuration is the length of a drain in a row that lacks its start. It describes rows
+// of earlier releases, so it does not follow timing.DrainDuration.
 const defaultDuration = 30 * 24 * time.Hour
 
 // state is the drain of one address. The row outlives the drain. Its times are on the expiry clock.

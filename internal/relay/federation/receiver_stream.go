@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -208,7 +209,7 @@ func (r *Receiver) RunNotices(ctx context.Context, peers peer.Caller) error {
 	err := r.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		return reader.Scan(table, table.End(), func(key, value []byte) (bool, error) {
 			_, storedAt, err := decodeMark(value)
-			if r.options.Clock.Now().Sub(storedAt) < queue.Lifetime {
+			if r.options.Clock.Now().Sub(storedAt) < timing.QueueLifetime {
 				senders = append(senders, store.NewKeyDecoder(key).ReadString())
 			}
 			return true, err

@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/timing"
 )
 
 // noticeFunc takes the notices of a Receiver.
@@ -39,7 +40,7 @@ func TestEachRecentSenderIsAskedToPingOnceAfterAStart(t *testing.T) {
 			return hosts
 		}
 		recent := listNotified()
-		time.Sleep(queue.Lifetime)
+		time.Sleep(timing.QueueLifetime)
 		if later := listNotified(); !slices.Equal(recent, []string{"local.test"}) || len(later) > 0 {
 			t.Errorf("the notices went to %q, and after 30 days to %q; expected one and none", recent, later)
 		}

@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 	maxBatches         = 4
 	// shortOutage is how long a domain that is down is still queued with the others. That
 	// spares a second claim and report if it returns within the lease.
-	shortOutage = LeaseDuration * 3 / 4
+	shortOutage = timing.LeaseDuration * 3 / 4
 )
 
 // Run releases the uploads until ctx is done.
@@ -326,7 +327,7 @@ func (s *Service) finishTask(ctx context.Context, t *task) {
 func (t *task) computeWait(now time.Time) (next wait) {
 	u := t.upload
 	// The jitter separates competing holders, and the alignment batches the uploads of one.
-	nextRound := roundUp(now.Add(t.timers.round-2*batchInterval+rand.N(2*batchInterval)), batchInterval)
+	nextRound := roundUp(now.Add(t.timers.round-2*timing.RoundAlignment+rand.N(2*timing.RoundAlignment)), timing.RoundAlignment)
 	backoff := nextRound.Add(t.timers.computeRetryDelay(now.Sub(u.getIdleStart()), 0) - t.timers.round)
 	if t.needsPublication() {
 		next.until = backoff
@@ -342,7 +343,7 @@ func (t *task) computeWait(now time.Time) (next wait) {
 	case isSending:
 		// The queue signals the end of an attempt. The poll reports a part of it.
 		poll := now.Add(t.timers.round)
-		next.until, next.isSending = clock.Earliest(next.until, roundUp(poll, batchInterval)), true
+		next.until, next.isSending = clock.Earliest(next.until, roundUp(poll, timing.RoundAlignment)), true
 	case u.needsReport && t.outcome.maySend:
 		next.until = now
 	case u.needsReport:
@@ -358,7 +359,7 @@ func (t *task) computeWait(now time.Time) (next wait) {
 		case !t.isOpen(target.domain):
 			next.domains = append(next.domains, target.domain)
 		case target.ticket.IsZero() && now.Before(target.retryAt):
-			next.until = clock.Earliest(next.until, roundUp(target.retryAt, batchInterval))
+			next.until = clock.Earliest(next.until, roundUp(target.retryAt, timing.RoundAlignment))
 		default:
 			next.until = clock.Earliest(clock.Earliest(next.until, nextRound), t.deferredUntil)
 		}

@@ -8,6 +8,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // This file decides how an upload yields to newer versions and revisions. Like lease.go it does no I/O.
@@ -38,7 +39,7 @@ func (r *round) applyNewerUpload(newer *upload) {
 	}
 	r.applyNewerSkip(newer.version, newer.skip, replaced, true)
 	r.known.newerDelivered = r.known.newerDelivered.Union(newer.delivered)
-	if newer.holdEnd.Sub(r.upload.holdEnd) <= StandbyDelay {
+	if newer.holdEnd.Sub(r.upload.holdEnd) <= timing.StandbyDelay {
 		// It is on the same disk and due as soon.
 		r.known.newerSkip = r.known.newerSkip.Union(newer.listHeldTags())
 	}
@@ -82,7 +83,7 @@ func (r *round) addNewerVersion(version uint32, newer newerVersion) {
 // owed this version before that burst's hold ends. It also spares them unless hasSuccessors: a device
 // that knows no earlier version publishes them before it has uploaded their successors.
 func (r *round) applyNewerSkip(version uint32, skip, replaced release.TagSet, hasSuccessors bool) {
-	if newer := r.memory.newer[version]; !hasSuccessors || newer.holdEnd.Sub(r.upload.holdEnd) > StandbyDelay {
+	if newer := r.memory.newer[version]; !hasSuccessors || newer.holdEnd.Sub(r.upload.holdEnd) > timing.StandbyDelay {
 		newer.replaced, skip = replaced, skip.Subtract(replaced)
 		r.memory.newer[version] = newer
 	}
@@ -118,17 +119,17 @@ func (r *round) isDeferring(now time.Time) bool {
 	stepCount := -1
 	for _, newer := range r.memory.newer {
 		start := r.computeDeferralStart(newer)
-		if newer.holdEnd.Sub(start) > burstDuration {
+		if newer.holdEnd.Sub(start) > timing.BurstWindow {
 			continue
 		}
 		if stepCount++; now.Sub(newer.claimedAt) < r.timers.lease {
-			stepCount += maxDeferralSteps
+			stepCount += timing.MaxDeferralSteps
 		}
 		if start.After(latestStart) {
 			latestStart = start
 		}
 	}
-	end := latestStart.Add(r.timers.deferral + time.Duration(min(stepCount, maxDeferralSteps))*r.timers.deferralStep)
+	end := latestStart.Add(r.timers.deferral + time.Duration(min(stepCount, timing.MaxDeferralSteps))*r.timers.deferralStep)
 	if r.upload.isStandby {
 		end = end.Add(r.timers.deferralStep / 2)
 	}
@@ -161,7 +162,7 @@ func (r *round) awaitsNewerRetry(now time.Time) bool {
 // waited, because an outage of this holder in that time has not moved the contacts' deadline.
 func (r *round) computeDeferralStart(newer newerVersion) time.Time {
 	holdEnd, readySince := r.upload.holdEnd, r.upload.waits.readySince
-	credit := min(max(newer.holdEnd.Sub(holdEnd), StandbyDelay+2*r.timers.round), burstDuration)
+	credit := min(max(newer.holdEnd.Sub(holdEnd), timing.StandbyDelay+2*r.timers.round), timing.BurstWindow)
 	return readySince.Add(-min(credit, max(readySince.Sub(holdEnd), 0)))
 }
 

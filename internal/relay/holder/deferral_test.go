@@ -7,6 +7,7 @@ import (
 
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // Version 4 is published and has no holder. The oldest holder runs first in each interval.
@@ -34,7 +35,7 @@ func TestOnlyTheNewestHeldVersionIsSentAfterTheDeferral(t *testing.T) {
 func TestOutageOfAContactsRelayDoesNotUseUpTheDeferral(t *testing.T) {
 	m := newModel(t, 0)
 	m.addVersion(1, modelStart, true)
-	m.addVersion(2, modelStart.Add(RoundInterval), true)
+	m.addVersion(2, modelStart.Add(timing.RoundInterval), true)
 	for m.runInterval(); m.now.Sub(modelStart) < time.Hour; m.runInterval() {
 		m.isDestinationDown = m.now.Sub(modelStart) < 20*time.Minute
 	}

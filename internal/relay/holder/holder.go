@@ -28,6 +28,7 @@ import (
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -75,7 +76,7 @@ type Options struct {
 	QueryDeliveries func(ctx context.Context, owner address.Address, request api.DeliveryRequest) (api.DeliveryReport, error)
 	// GetEpoch returns a value that changes when the relay is restored from a backup.
 	GetEpoch func() string
-	// ExpiryClock times holds, leases and the Lifetime, so that no step of the wall clock moves
+	// ExpiryClock times holds, leases and lifetimes, so that no step of the wall clock moves
 	// them. Clock is the wall clock, on which the queue takes and gives times.
 	Clock, ExpiryClock *clock.Clock
 	Logger             *slog.Logger
@@ -264,7 +265,7 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	u.isStandby = request.IsStandby && (u.isStandby || !hadRecipients)
 	if isNew || addedCount > 0 {
 		u.recordRelays, u.isAdvisory = request.ListRecordRelays(), len(request.AdvisoryRelays) > 0
-		u.progressAt, u.expiresAt = now, s.clock.Now().Add(Lifetime)
+		u.progressAt, u.expiresAt = now, s.clock.Now().Add(timing.UploadLifetime)
 	}
 	if isNew {
 		s.expiry.Add(tx, u.expiresAt, u.buildKey(tableUploads))
@@ -293,7 +294,7 @@ func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, ch
 	id, dueAt, now := u.identifier, u.getDueTime(), s.clock.Now()
 	var runAt time.Time
 	if u.publishedSequence = request.Release.Sequence; u.usesRecords() && !request.IsPublished {
-		u.publishedSequence, runAt = 0, clock.Earliest(dueAt, roundUp(now.Add(batchInterval), batchInterval))
+		u.publishedSequence, runAt = 0, clock.Earliest(dueAt, roundUp(now.Add(timing.RoundAlignment), timing.RoundAlignment))
 	}
 	saveActiveRow(tx, u)
 	tx.OnCommit(func() { s.scheduler.add(id, chargedTo, dueAt, runAt, now) })
@@ -343,7 +344,7 @@ func (s *Service) expireUpload(tx *store.Tx, reference []byte) error {
 		return err
 	}
 	u.groups, u.attempts, u.adopted, u.exceptions, u.needsReport = nil, nil, u.delivered, nil, false
-	s.expiry.Add(tx, now.Add(Lifetime), reference)
+	s.expiry.Add(tx, now.Add(timing.UploadLifetime), reference)
 	_, err = s.saveUpload(tx, u, nil)
 	return err
 }

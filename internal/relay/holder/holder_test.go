@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 const closingRelay = "relay1.test"
@@ -88,7 +89,7 @@ func TestDeadRelayHoldsNoClaimAfterTheLeaseAndGetsTheUpdateOnce(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.setDown(func(domain string) bool { return domain == closingRelay })
 		upload := f.putUpload(1, 400)
-		time.Sleep(LeaseDuration + 2*RoundInterval)
+		time.Sleep(timing.LeaseDuration + 2*timing.RoundInterval)
 		expected := upload.Groups[0]
 		expected.Recipients = slices.DeleteFunc(expected.Recipients, func(each api.TaggedRecipient) bool { return each.Address.Domain() != closingRelay })
 		if groups := f.getStatus(1).Groups; len(groups) != 1 || !slices.Equal(groups[0], api.AppendGroup(nil, expected)) {
@@ -103,7 +104,7 @@ func TestDeadRelayHoldsNoClaimAfterTheLeaseAndGetsTheUpdateOnce(t *testing.T) {
 		f.mutex.Unlock()
 		time.Sleep(5 * time.Minute)
 		f.setDown(nil)
-		time.Sleep(20 * time.Second) // The queue's backoff, a batchInterval and a slot.
+		time.Sleep(20 * time.Second) // The queue's backoff, a timing.RoundAlignment and a slot.
 		if status := f.getStatus(1); status.LeaseCount != 2 || f.countDeliveries() != 400 || f.countBlobs() != 0 {
 			t.Errorf("%d leases, %d deliveries and %d blobs, expected 2, 400 and 0", status.LeaseCount, f.countDeliveries(), f.countBlobs())
 		}

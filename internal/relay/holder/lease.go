@@ -8,6 +8,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // majority is the number of record relays that must accept a write.
@@ -409,14 +410,14 @@ func (r *round) shouldYield(now time.Time) bool {
 // awaitsFirstHolder keeps a standby without a lease from racing the holder to a destination that has
 // just returned. It then asks what that holder has delivered.
 func (r *round) awaitsFirstHolder(now time.Time) bool {
-	return r.upload.isStandby && !r.upload.isLeased() && now.Sub(r.upload.waits.readySince) < unleasedStandbyRounds*r.timers.round
+	return r.upload.isStandby && !r.upload.isLeased() && now.Sub(r.upload.waits.readySince) < timing.UnleasedStandbyRounds*r.timers.round
 }
 
 // awaitsConfirmation reports whether another holder may have stored the update of a ready
 // recipient. That holder learns the outcome when it next reaches the destination.
 func (r *round) awaitsConfirmation(now time.Time) bool {
 	state := r.memory
-	if len(state.unconfirmed) == 0 || state.readyRoundCount > maxUnconfirmedRounds {
+	if len(state.unconfirmed) == 0 || state.readyRoundCount > timing.MaxUnconfirmedRounds {
 		return false
 	}
 	for target := range r.upload.iterateDestinations {

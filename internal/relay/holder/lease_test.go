@@ -7,6 +7,7 @@ import (
 
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // putClaim stores a claim for version 1.
@@ -36,7 +37,7 @@ func TestSplitClaimsDoNotBlockBothHolders(t *testing.T) {
 		m.holders = append(m.holders, &modelHolder{upload: newModelUpload(t, 1, nonce, m.now)})
 		m.putClaim(nonce, modelRelays[index])
 	}
-	for m.now.Sub(modelStart) < 4*RoundInterval {
+	for m.now.Sub(modelStart) < 4*timing.RoundInterval {
 		m.runInterval()
 	}
 	m.requireOneDelivery(1)
@@ -45,7 +46,7 @@ func TestSplitClaimsDoNotBlockBothHolders(t *testing.T) {
 func TestRestartsDoNotPostponeATakeover(t *testing.T) {
 	m := newModel(t, 0)
 	m.addVersion(1, m.now, true)
-	for m.putClaim(9, modelRelays...); m.now.Sub(modelStart) < TakeoverTimeout+3*RoundInterval; m.runInterval() {
+	for m.putClaim(9, modelRelays...); m.now.Sub(modelStart) < timing.TakeoverTimeout+3*timing.RoundInterval; m.runInterval() {
 		if m.now.Sub(modelStart)%(5*time.Minute) == 0 {
 			m.holders[0].memory = memory{}
 		}
@@ -89,7 +90,7 @@ func TestForcedReleasesExcludeEachOtherOnTheRemainingRecordRelay(t *testing.T) {
 		for _, nonce := range []uint64{3, 5} {
 			m.holders = append(m.holders, &modelHolder{upload: newModelUpload(t, 1, nonce, m.now)})
 		}
-		for m.now.Sub(modelStart) < 2*forcedReleaseTimeout {
+		for m.now.Sub(modelStart) < 2*timing.ForcedReleaseTimeout {
 			m.runSteps(100, false)
 		}
 		m.requireOneDelivery(1)
@@ -99,8 +100,8 @@ func TestForcedReleasesExcludeEachOtherOnTheRemainingRecordRelay(t *testing.T) {
 func TestAbandonedClaimDelaysAForcedReleaseByOneTimeout(t *testing.T) {
 	m := newModel(t, 0)
 	m.addVersion(1, m.now, true)
-	for m.deadRelays = modelRelays[1:]; m.now.Sub(modelStart) < 2*forcedReleaseTimeout+2*RoundInterval; m.runInterval() {
-		if m.now.Sub(modelStart) == forcedReleaseTimeout {
+	for m.deadRelays = modelRelays[1:]; m.now.Sub(modelStart) < 2*timing.ForcedReleaseTimeout+2*timing.RoundInterval; m.runInterval() {
+		if m.now.Sub(modelStart) == timing.ForcedReleaseTimeout {
 			m.putClaim(9, modelRelays[0])
 		}
 	}
@@ -114,7 +115,7 @@ func TestClaimWithoutAMajorityIsWithdrawn(t *testing.T) {
 	m.deadRelays = modelRelays[1:]
 	m.runInterval()
 	m.holders = []*modelHolder{{upload: newModelUpload(t, 1, 9, m.now)}}
-	for m.deadRelays = modelRelays[2:]; m.now.Sub(modelStart) < 2*RoundInterval; {
+	for m.deadRelays = modelRelays[2:]; m.now.Sub(modelStart) < 2*timing.RoundInterval; {
 		m.runInterval()
 	}
 	m.requireOneDelivery(1)

@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/timing"
 )
 
 // A relay defers an update to a missing mailbox, because it cannot tell a deleted account from one that
@@ -18,13 +19,13 @@ import (
 
 var polledCount = counter.New("release_polled", "Addresses of deferred updates that a holder has queried.")
 
-// listDeferred returns the recipients that a destination has deferred, if the next retry is over firstDayDelay after the last.
+// listDeferred returns the recipients that a destination has deferred, if the next retry is over timing.FirstDayRetryDelay after the last.
 func (u *upload) listDeferred() (deferred []unique.Handle[address.Address]) {
 	if len(u.exceptions) == 0 {
 		return nil
 	}
 	for target := range u.iterateDestinations {
-		if target.retryAt.Sub(u.sentAt) <= firstDayDelay {
+		if target.retryAt.Sub(u.sentAt) <= timing.FirstDayRetryDelay {
 			continue
 		}
 		for _, held := range target.recipients {
@@ -36,10 +37,10 @@ func (u *upload) listDeferred() (deferred []unique.Handle[address.Address]) {
 	return deferred
 }
 
-// shortenBackoff limits the wait of every destination to firstDayDelay, and reports whether that changed u.
+// shortenBackoff limits the wait of every destination to timing.FirstDayRetryDelay, and reports whether that changed u.
 func (u *upload) shortenBackoff() (hasChanged bool) {
 	for target := range u.iterateDestinations {
-		if retryAt := u.sentAt.Add(firstDayDelay); target.retryAt.After(retryAt) {
+		if retryAt := u.sentAt.Add(timing.FirstDayRetryDelay); target.retryAt.After(retryAt) {
 			target.retryAt, hasChanged = retryAt, true
 		}
 	}
@@ -69,7 +70,7 @@ func (s *scheduler) wakeDeferred(mayReceive map[address.Address]bool, now time.T
 	for _, found := range s.entries {
 		if slices.ContainsFunc(found.deferred, func(deferred unique.Handle[address.Address]) bool { return mayReceive[deferred.Value()] }) {
 			found.shouldRetry.Store(true)
-			s.advanceEntry(found, roundUp(now, batchInterval))
+			s.advanceEntry(found, roundUp(now, timing.RoundAlignment))
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/timing"
 )
 
 // putDeferredUploads stores uploads for the same local recipients, whose mailboxes defer them for cause.
@@ -71,7 +72,7 @@ func TestDeletedAccountCostsOneQueryPerPollForAllUploads(t *testing.T) {
 		leaseCount, queryCount := f.getStatus(0).LeaseCount, f.openMailbox("")
 		time.Sleep(duration)
 		leaseCount, queryCount = f.getStatus(0).LeaseCount-leaseCount, f.openMailbox("")-queryCount
-		if expected := int(duration / mailboxPollInterval); leaseCount != 0 || queryCount != expected {
+		if expected := int(duration / timing.MailboxPollInterval); leaseCount != 0 || queryCount != expected {
 			t.Errorf("%v took %d leases per upload and %d queries, expected 0 and %d", duration, leaseCount, queryCount, expected)
 		}
 	})

@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/timing"
 )
 
 // The model runs the real decisions of several holders against record relays in memory.
@@ -173,7 +174,7 @@ func (m *model) advanceHolder(h *modelHolder) {
 
 func (m *model) finishRound(h *modelHolder) {
 	u, finished := h.upload, h.round
-	h.round, h.nextRoundAt = nil, m.now.Add(RoundInterval)
+	h.round, h.nextRoundAt = nil, m.now.Add(timing.RoundInterval)
 	u.applyEvidence(finished.known, m.now)
 	if finished.outcome.isReported && finished.outcome.reported.Includes(u.delivered) {
 		u.needsReport = false
@@ -276,7 +277,7 @@ func (m *model) addVersion(version uint32, holdEnd time.Time, isHeld bool) {
 	}
 }
 
-// runInterval runs the holders for batchInterval, in which each finishes a round that it starts.
+// runInterval runs the holders for timing.RoundAlignment, in which each finishes a round that it starts.
 func (m *model) runInterval() {
 	for _, h := range m.holders {
 		for m.advanceHolder(h); h.round != nil; {
@@ -285,7 +286,7 @@ func (m *model) runInterval() {
 		m.advanceQueue(h)
 	}
 	m.checkInvariants()
-	m.now = m.now.Add(batchInterval)
+	m.now = m.now.Add(timing.RoundAlignment)
 }
 
 // The first version is due at 12 minutes. Whatever the restarts and brief outages of the
@@ -300,13 +301,13 @@ func TestWaitsOfAHolderDoNotAddUp(t *testing.T) {
 		expectedVersion  uint32
 	}{
 		"one dead record relay":                    {1, 0, 0, false, modelHold, 1},
-		"no majority":                              {2, 0, 0, false, modelHold + forcedReleaseTimeout, 1},
-		"no record relay":                          {3, 0, 0, false, modelHold + forcedReleaseTimeout, 1},
+		"no majority":                              {2, 0, 0, false, modelHold + timing.ForcedReleaseTimeout, 1},
+		"no record relay":                          {3, 0, 0, false, modelHold + timing.ForcedReleaseTimeout, 1},
 		"later burst":                              {0, 11*time.Minute + 45*time.Second, 23*time.Minute + 45*time.Second, true, modelHold, 1},
-		"later burst, no majority":                 {2, 17 * time.Minute, 29 * time.Minute, true, modelHold + forcedReleaseTimeout, 1},
+		"later burst, no majority":                 {2, 17 * time.Minute, 29 * time.Minute, true, modelHold + timing.ForcedReleaseTimeout, 1},
 		"same burst with its own hold":             {0, 9 * time.Minute, 21 * time.Minute, true, 21 * time.Minute, 2},
-		"same burst, its holder dead":              {0, 9 * time.Minute, modelHold, false, modelHold + deferralTimeout, 1},
-		"same burst, its holder dead, no majority": {2, 9 * time.Minute, modelHold, false, modelHold + deferralTimeout, 1},
+		"same burst, its holder dead":              {0, 9 * time.Minute, modelHold, false, modelHold + timing.DeferralTimeout, 1},
+		"same burst, its holder dead, no majority": {2, 9 * time.Minute, modelHold, false, modelHold + timing.DeferralTimeout, 1},
 	} {
 		for seed := range uint64(4) {
 			m := newModel(t, seed)
@@ -322,7 +323,7 @@ func TestWaitsOfAHolderDoNotAddUp(t *testing.T) {
 					m.holders[0].memory = memory{}
 				}
 			}
-			if delay := m.now.Sub(modelStart) - test.expectedAt; delay < 0 || delay > 6*RoundInterval || !slices.Equal(m.received[1], []uint32{test.expectedVersion}) {
+			if delay := m.now.Sub(modelStart) - test.expectedAt; delay < 0 || delay > 6*timing.RoundInterval || !slices.Equal(m.received[1], []uint32{test.expectedVersion}) {
 				t.Errorf("%s, seed %d: versions %v arrived at %v, expected %d at %v", name, seed, m.received[1], m.now.Sub(modelStart), test.expectedVersion, test.expectedAt)
 			}
 		}

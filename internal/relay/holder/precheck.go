@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 var foundCount = counter.New("release_found", "Updates that a holder did not send, because a query found them at the destination.")
@@ -21,7 +22,7 @@ var foundCount = counter.New("release_found", "Updates that a holder did not sen
 func (s *Service) mayRepeat(t *task, target destination, now time.Time) bool {
 	u := t.upload
 	lateness, minOutage := now.Sub(u.holdEnd), t.timers.forcedRelease-2*t.timers.round
-	if u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && lateness >= StandbyDelay ||
+	if u.isStandby || t.outcome.isTakeover || t.outcome.isForced || !u.isLeased() && lateness >= timing.StandbyDelay ||
 		!target.retryAt.IsZero() || t.hasUnconfirmedRecipient(target) {
 		return true
 	} else if lateness < minOutage {
@@ -78,7 +79,7 @@ func (s *Service) addQueries(ctx context.Context, check *precheck, t *task, canQ
 
 // runPrecheck adds the recipients that their destinations have to the evidence of their tasks. Any other answer
 // leaves a recipient to be sent, except in a task's unverifiedDomains. Those are down and may have stored another
-// holder's unconfirmed batch, or have not answered, which excludes them from maxUnconfirmedRounds leases.
+// holder's unconfirmed batch, or have not answered, which excludes them from timing.MaxUnconfirmedRounds leases.
 func (s *Service) runPrecheck(ctx context.Context, check precheck) {
 	// Half of the lease remains for the batches.
 	ctx, cancel := context.WithTimeout(ctx, s.clock.ToRealDuration(check.tasks[0].leaseEnd.Sub(s.clock.Now())/2))
@@ -97,7 +98,7 @@ func (s *Service) runPrecheck(ctx context.Context, check precheck) {
 			case answer.Cause == api.CauseDomainDown && t.memory.unconfirmed.Contains(tag):
 				// The queue may not know of that outage yet. The wait for the confirmation restarts.
 				t.memory.readyRoundCount, t.unverifiedDomains = 0, append(t.unverifiedDomains, query.Address.Domain())
-			case (answer.Status == api.DeliveryRetryAfter || answer.Cause == api.CauseDomainDown) && t.memory.busyRoundCount < maxUnconfirmedRounds:
+			case (answer.Status == api.DeliveryRetryAfter || answer.Cause == api.CauseDomainDown) && t.memory.busyRoundCount < timing.MaxUnconfirmedRounds:
 				isBusy[t], t.unverifiedDomains = true, append(t.unverifiedDomains, query.Address.Domain())
 			}
 		}

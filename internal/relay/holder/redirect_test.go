@@ -7,6 +7,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 func TestSuccessorsAreDiscardedOnceAllFormerAddressesAreDelivered(t *testing.T) {
@@ -50,7 +51,7 @@ func TestOverdueHolderWaitsForTheHolderOfTheSuccessors(t *testing.T) {
 	r := round{upload: newModelUpload(t, 1, 2, modelStart), timers: modelTimers, lacksSuccessors: true}
 	r.upload.waits.readySince = modelStart
 	readAt := modelStart.Add(time.Hour)
-	if atStart, atEnd := r.awaitsSuccessors(readAt), r.awaitsSuccessors(readAt.Add(forcedReleaseTimeout)); !atStart || atEnd {
-		t.Errorf("awaitsSuccessors is %t at first and %t after %v, expected true and false", atStart, atEnd, forcedReleaseTimeout)
+	if atStart, atEnd := r.awaitsSuccessors(readAt), r.awaitsSuccessors(readAt.Add(timing.ForcedReleaseTimeout)); !atStart || atEnd {
+		t.Errorf("awaitsSuccessors is %t at first and %t after %v, expected true and false", atStart, atEnd, timing.ForcedReleaseTimeout)
 	}
 }

@@ -13,14 +13,15 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 const (
 	// A relay with manyUploads fills its batches without alignment. From severalUploads on, it
-	// aligns releases to StandbyDelay, the longest interval in which a holder precedes its standby.
+	// aligns releases to timing.ReleaseAlignment.
 	severalUploads, manyUploads = 8, 3000
 	// minAlignedHold is below what the last change of a burst has left of the hold.
-	minAlignedHold = 3 * RoundInterval
+	minAlignedHold = 3 * timing.RoundInterval
 )
 
 // entry is an upload with work left. It waits for a time, for domains, or for both.
@@ -70,7 +71,7 @@ type scheduler struct {
 func newScheduler(domain string) *scheduler {
 	return &scheduler{changed: make(chan struct{}, 1), entries: map[identifier]*entry{}, blocked: map[string]map[*entry]struct{}{}, sending: map[address.Address]*entry{},
 		unqueuedCounts: map[unique.Handle[string]]uint64{},
-		phase:          time.Duration(crc32.ChecksumIEEE([]byte(domain))%uint32(StandbyDelay/batchInterval)) * batchInterval}
+		phase:          time.Duration(crc32.ChecksumIEEE([]byte(domain))%uint32(timing.ReleaseAlignment/timing.RoundAlignment)) * timing.RoundAlignment}
 }
 
 // add makes the upload run at its release, and at runAt unless that is zero.
@@ -113,19 +114,19 @@ func (s *scheduler) wakeSending(owner address.Address, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if found := s.sending[owner]; found != nil {
-		s.advanceEntry(found, roundUp(now, batchInterval))
+		s.advanceEntry(found, roundUp(now, timing.RoundAlignment))
 	}
 }
 
 // alignRelease delays the end of a long hold to the next multiple of an interval plus the
 // phase, so that uploads share their batches to each relay. It requires s.mutex.
 func (s *scheduler) alignRelease(dueAt, now time.Time) time.Time {
-	interval := RoundInterval
+	interval := timing.RoundInterval
 	switch {
 	case dueAt.Sub(now) < minAlignedHold || len(s.entries) >= manyUploads:
 		return dueAt
 	case len(s.entries) >= severalUploads:
-		interval = StandbyDelay
+		interval = timing.ReleaseAlignment
 	}
 	return roundUp(dueAt.Add(-s.phase), interval).Add(s.phase)
 }
@@ -147,7 +148,7 @@ func (s *scheduler) wakeBlocked(domain string, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for found := range s.blocked[domain] {
-		s.advanceEntry(found, roundUp(now, batchInterval))
+		s.advanceEntry(found, roundUp(now, timing.RoundAlignment))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 // These bound the text that destinations can make the relay store for one upload.
@@ -193,10 +194,10 @@ func (u *upload) getQuorum() int {
 func (u *upload) getDueTime() time.Time {
 	due := u.holdEnd
 	if u.isStandby {
-		due = due.Add(StandbyDelay)
+		due = due.Add(timing.StandbyDelay)
 	}
-	if due.Sub(u.uploadedAt) >= StandbyDelay {
-		return roundUp(due, batchInterval)
+	if due.Sub(u.uploadedAt) >= timing.StandbyDelay {
+		return roundUp(due, timing.RoundAlignment)
 	}
 	return due
 }
@@ -392,7 +393,7 @@ func (u *upload) hasReady(isOpen isOpenFunc, now time.Time) bool {
 
 // claimExtension is how long after its lease a holder keeps its claim for an attempt whose
 // outcome is unknown. Others take over by then.
-const claimExtension = TakeoverTimeout - LeaseDuration
+const claimExtension = timing.TakeoverTimeout - timing.LeaseDuration
 
 // isSending reports whether a batch of the upload may start, or its reply may still arrive. An attempt at
 // a domain in a long outage does not count: its claim would block the other holders' recipients everywhere.

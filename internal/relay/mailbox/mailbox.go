@@ -26,6 +26,7 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/keytable"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -82,15 +83,14 @@ type Limits struct {
 func DefaultLimits() Limits { return Limits{}.applyDefaults() }
 
 func (l Limits) applyDefaults() Limits {
-	const threeYears = 1096 * day
 	return Limits{
 		ChatQuotaBytes:      cmp.Or(l.ChatQuotaBytes, 1<<30),
 		UpdateQuotaBytes:    cmp.Or(l.UpdateQuotaBytes, 1<<30),
-		ChatRetention:       cmp.Or(l.ChatRetention, 60*day),
-		MaxRetention:        cmp.Or(l.MaxRetention, threeYears),
-		DeviceIdleLimit:     cmp.Or(l.DeviceIdleLimit, 180*day),
-		AccountIdleLimit:    cmp.Or(l.AccountIdleLimit, threeYears),
-		DeduplicationWindow: cmp.Or(l.DeduplicationWindow, 45*day),
+		ChatRetention:       cmp.Or(l.ChatRetention, timing.ChatRetention),
+		MaxRetention:        cmp.Or(l.MaxRetention, timing.MaxRetention),
+		DeviceIdleLimit:     cmp.Or(l.DeviceIdleLimit, timing.DeviceIdleLimit),
+		AccountIdleLimit:    cmp.Or(l.AccountIdleLimit, timing.AccountIdleLimit),
+		DeduplicationWindow: cmp.Or(l.DeduplicationWindow, timing.DeduplicationWindow),
 	}
 }
 

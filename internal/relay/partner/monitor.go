@@ -24,7 +24,7 @@ const (
 	// requestTimeout is in real time.
 	requestTimeout   = 10 * time.Second
 	concurrentProbes = 64
-	// maxSilence ends the observation of an enrolled relay. Contacts expire after as long.
+	// maxSilence ends the observation of an enrolled relay. Contacts expire a day later.
 	maxSilence = 3 * 365 * 24 * time.Hour
 )
 

@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/stack"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -414,7 +415,7 @@ func (a *attempt) resolveMismatch(ctx context.Context, reply *Reply) error {
 }
 
 func addLoss(losses []loss, added loss) []loss {
-	losses = slices.DeleteFunc(append(slices.Clone(losses), added), func(each loss) bool { return added.detectedAt.Sub(each.detectedAt) > receiptLifetime })
+	losses = slices.DeleteFunc(append(slices.Clone(losses), added), func(each loss) bool { return added.detectedAt.Sub(each.detectedAt) > timing.ReceiptLifetime })
 	if len(losses) > maxLosses {
 		losses[1].after, losses[1].through = min(losses[0].after, losses[1].after), max(losses[0].through, losses[1].through)
 		return losses[1:]

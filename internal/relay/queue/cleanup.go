@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -41,7 +42,7 @@ func (q *Queue) deleteExpiredReceipts(ctx context.Context) error {
 	for lower := store.NewKey(tableReceipts); lower != nil; {
 		var expired []*trackedMessage
 		err := q.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
-			expired, lower, err = selectReceipts(reader, lower, func(message *trackedMessage) bool { return now.Sub(message.createdAt) > receiptLifetime })
+			expired, lower, err = selectReceipts(reader, lower, func(message *trackedMessage) bool { return now.Sub(message.createdAt) > timing.ReceiptLifetime })
 			return err
 		})
 		if err == nil && len(expired) > 0 {
@@ -95,7 +96,7 @@ func (q *Queue) evictDestinations(ctx context.Context) error {
 	slices.SortFunc(idle, func(a, b *destination) int { return a.getDeliveredAt().Compare(b.getDeliveredAt()) })
 	excessCount := min(max(len(q.destinations)-maxDestinations*3/4, 0), len(idle))
 	evicted := append(idle[:excessCount:excessCount], slices.DeleteFunc(idle[excessCount:], func(d *destination) bool {
-		return d.isMonitored(now) || now.Sub(d.getDeliveredAt()) < receiptLifetime
+		return d.isMonitored(now) || now.Sub(d.getDeliveredAt()) < timing.ReceiptLifetime
 	})...)
 	q.mutex.Unlock()
 	for page := range slices.Chunk(evicted, maxPageEntries) {

@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 // The delivery index says what has become of the submissions that have IDs. The usual one, which a
@@ -23,7 +24,7 @@ const (
 	recentLifetime = time.Minute
 	// maxRecentGrowth is the number of deliveries after which the older of them are dropped early.
 	maxRecentGrowth = 1 << 16
-	// handoverLifetime is how long a handover is kept. Any other row lasts for receiptLifetime.
+	// handoverLifetime is how long a handover is kept. Any other row lasts for timing.ReceiptLifetime.
 	handoverLifetime = api.FetchedIndexWeeks * api.Week
 	// maxReasonBytes bounds the text that a destination can make the relay store.
 	maxReasonBytes = 200
@@ -286,7 +287,7 @@ func (q *Queue) deleteExpiredDeliveries(ctx context.Context) error {
 	return q.deleteRowsIf(ctx, tableDeliveries, func(value []byte) bool {
 		row, _ := decodeDeliveryRow(value) // An invalid row has the zero time.
 		age := now.Sub(row.savedAt)
-		return age > handoverLifetime || age > receiptLifetime && row.result.Status != envelope.Delivered
+		return age > handoverLifetime || age > timing.ReceiptLifetime && row.result.Status != envelope.Delivered
 	})
 }
 

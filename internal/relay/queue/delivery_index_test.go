@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/timing"
 )
 
 func buildID(text string) (id api.DeliveryID) {
@@ -101,7 +102,7 @@ func TestDeferralsAndRefusalsOutlastAPowerLoss(t *testing.T) {
 		f.requireCopies("text", 1, alice, local)
 		f.requireState("text", alice, DeliveryState{})
 		f.requireState("text", local, DeliveryState{})
-		if time.Sleep(receiptLifetime + cleanUpInterval); f.countRows(tableDeliveries) > 0 {
+		if time.Sleep(timing.ReceiptLifetime + cleanUpInterval); f.countRows(tableDeliveries) > 0 {
 			t.Error("the rows have not expired")
 		}
 	})

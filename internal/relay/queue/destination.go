@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 )
 
 // destination is the state of one domain in memory. It exists while the domain has
-// pending mail, has confirmed mail within receiptLifetime, or is watched. Its times
+// pending mail, has confirmed mail within timing.ReceiptLifetime, or is watched. Its times
 // are on the expiry clock.
 type destination struct {
 	domain  string
@@ -49,7 +50,7 @@ type destination struct {
 	savedDownSince time.Time
 	// loadedDownSince is the start of an outage of the previous run, until the destination answers.
 	loadedDownSince time.Time
-	// isOutageLong is true once that has lasted for OutageThreshold.
+	// isOutageLong is true once that has lasted for timing.OutageThreshold.
 	isOutageLong            bool
 	lastError, lastDeferral string
 	pingAt, watchedUntil    time.Time
@@ -165,7 +166,7 @@ func (d *destination) setEpoch(epoch api.Epoch) {
 
 // isMonitored reports whether anyone depends on knowing that the destination is up.
 func (d *destination) isMonitored(now time.Time) bool {
-	return now.Before(d.watchedUntil) || now.Sub(d.getDeliveredAt()) < Lifetime
+	return now.Before(d.watchedUntil) || now.Sub(d.getDeliveredAt()) < timing.QueueLifetime
 }
 
 // isIdle reports whether nothing in memory or in another table refers to d. The caller holds q.mutex.

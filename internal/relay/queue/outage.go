@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 const reasonBlocked = "the operator of the sending relay has blocked this domain"
@@ -59,7 +60,7 @@ func (d *destination) computeBackoffLimit(now time.Time) time.Duration {
 	if d.downAt.IsZero() {
 		return minBackoffLimit
 	}
-	return min(max(minBackoffLimit, now.Sub(d.downAt)/outageBackoffDivisor), maxBackoffLimit)
+	return min(max(minBackoffLimit, now.Sub(d.downAt)/outageBackoffDivisor), timing.MaxReconnectDelay)
 }
 
 // updateOutage applies an answer. It ends an outage only if it comes from the server that has
@@ -71,7 +72,7 @@ func (q *Queue) updateOutage(d *destination, reply Reply, now time.Time) {
 	case reply.IsUnknownDomain:
 		q.markDownWithResults(d, "the domain does not exist or accepts no mail", now)
 	case reply.IsForeign && slices.ContainsFunc(d.listStreams(), (*stream).hasMark):
-		// It may be a backup MX host, so the marks count as lost only after OutageThreshold.
+		// It may be a backup MX host, so the marks count as lost only after timing.OutageThreshold.
 		q.markDownWithResults(d, "another mail server answers instead of the relay", now)
 		for _, s := range d.listStreams() {
 			s.needsProbe = s.needsProbe || d.isOutageLong && s.hasMark()

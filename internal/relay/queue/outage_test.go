@@ -6,6 +6,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/timing"
 )
 
 const outageRecipient address.Address = "user@" + one
@@ -34,7 +35,7 @@ func TestUnknownDomainWithoutDeliveriesIsDownUntilItAnswers(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.requireOutage(one, true)
 		f.useRemote(one, func(r *remote) { r.isUnknown = false })
-		time.Sleep(maxBackoffLimit)
+		time.Sleep(timing.MaxReconnectDelay)
 		f.requireOutage(one, false)
 	})
 }
@@ -63,13 +64,13 @@ func TestForeignServerCausesOneLossUnlessTheRelayReturnsSoon(t *testing.T) {
 		chat, update := f.enqueue(envelope.Chat, "chat", outageRecipient), f.enqueue(envelope.Update, "update", outageRecipient)
 		time.Sleep(time.Minute)
 		setForeign(true)
-		time.Sleep(OutageThreshold - 2*time.Minute)
+		time.Sleep(timing.OutageThreshold - 2*time.Minute)
 		setForeign(false)
 		time.Sleep(time.Hour)
 		f.requireProgress(chat, "")
 
 		setForeign(true)
-		time.Sleep(2 * OutageThreshold)
+		time.Sleep(2 * timing.OutageThreshold)
 		later := f.enqueue(envelope.Chat, "later", outageRecipient)
 		time.Sleep(time.Minute)
 		f.requireProgress(chat, "lost["+one+"]")
@@ -94,7 +95,7 @@ func TestLongOutageOutlastsRestartsUntilAnAnswer(t *testing.T) {
 		f.enqueue(envelope.Update, "update", outageRecipient)
 		time.Sleep(time.Minute)
 		f.useRemote(one, func(r *remote) { r.isDead = true })
-		time.Sleep(pingInterval + 2*OutageThreshold)
+		time.Sleep(pingInterval + 2*timing.OutageThreshold)
 		expected := f.queue.GetDestination(one).DownSince
 		for range 2 {
 			f.restart()

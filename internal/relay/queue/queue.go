@@ -34,10 +34,6 @@ import (
 const (
 	// DelayThreshold is the age at which a deferral is reported as Delayed.
 	DelayThreshold = 5 * time.Minute
-	// Lifetime is the age at which a deferral becomes a refusal.
-	Lifetime = 30 * 24 * time.Hour
-	// receiptLifetime leaves a week to learn that a message has expired.
-	receiptLifetime = Lifetime + 7*24*time.Hour
 
 	// With a smaller memory budget than this, the windows shrink in proportion.
 	fullWindowBudget = 512 << 20

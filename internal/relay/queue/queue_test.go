@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -218,10 +219,10 @@ func TestDeferredMailIsReportedDelayedOnceAndThenExpires(t *testing.T) {
 			time.Sleep(time.Minute)
 			f.restart()
 			// A wall clock that is wrong expires nothing.
-			f.clock.Step(2 * Lifetime)
+			f.clock.Step(2 * timing.QueueLifetime)
 			time.Sleep(20 * time.Minute)
 			requireOutcomes("[deferred delayed]")
-			f.clock.Jump(Lifetime)
+			f.clock.Jump(timing.QueueLifetime)
 			// An attempt that began before the jump refuses nothing, and is repeated after the longest backoff.
 			time.Sleep(15 * time.Minute)
 			f.requireEmpty()
@@ -229,10 +230,10 @@ func TestDeferredMailIsReportedDelayedOnceAndThenExpires(t *testing.T) {
 			if progress, err := f.tryGetProgress(ticket); err != nil || !progress.IsSettled() || progress.Exceptions[alice].Code != 554 {
 				t.Errorf("%s: GetProgress returned %+v and %v, expected a refusal", name, progress, err)
 			}
-			f.clock.Jump(receiptLifetime)
+			f.clock.Jump(timing.ReceiptLifetime)
 			time.Sleep(time.Minute)
 			if rowCount := f.countRows(tableReceipts, tableStreams); rowCount > 0 {
-				t.Errorf("%s: %d rows outlive receiptLifetime", name, rowCount)
+				t.Errorf("%s: %d rows outlive timing.ReceiptLifetime", name, rowCount)
 			}
 		})
 	}
@@ -244,7 +245,7 @@ func TestOldMailIsNotRefusedWithoutANewAttempt(t *testing.T) {
 		f.enqueue(envelope.Update, "text", alice)
 		time.Sleep(time.Minute)
 		f.useRemote(one, func(r *remote) { r.isDead = false })
-		f.clock.Jump(2 * Lifetime)
+		f.clock.Jump(2 * timing.QueueLifetime)
 		f.requireEmpty()
 		f.requireCopies("text", 1, alice)
 	})

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -15,10 +16,10 @@ const (
 	// stallTimeout is how long a small batch of chat can go unanswered before its destination
 	// counts as down. The attempt continues.
 	stallTimeout = 10 * time.Second
-	// The longest pause after a failure is a share of the outage, between two bounds.
+	// The longest pause after a failure is a share of the outage, between minBackoffLimit and timing.MaxReconnectDelay.
 	// A short outage thus ends soon after its cause, and a long one costs little.
-	minBackoffLimit, maxBackoffLimit = 8 * time.Second, 2 * time.Minute
-	outageBackoffDivisor             = 60
+	minBackoffLimit      = 8 * time.Second
+	outageBackoffDivisor = 60
 )
 
 // runScheduler starts the attempts that have waited for a time, until ctx ends. All
@@ -75,7 +76,7 @@ func (q *Queue) schedule(d *destination, now time.Time) {
 			q.markDown(d, "no answer", now)
 		}
 	}
-	if !d.downAt.IsZero() && !d.isOutageLong && isMonitored && isDue(d.downAt.Add(OutageThreshold)) {
+	if !d.downAt.IsZero() && !d.isOutageLong && isMonitored && isDue(d.downAt.Add(timing.OutageThreshold)) {
 		d.isOutageLong = true
 		q.markDirty(&d.streams[StreamChat])
 	}
@@ -160,7 +161,7 @@ func (q *Queue) markDown(d *destination, reason string, now time.Time) {
 	}
 	d.downAt, d.downSince = now, q.options.Clock.Now()
 	if !d.loadedDownSince.IsZero() {
-		d.downAt, d.downSince = now.Add(-OutageThreshold), d.loadedDownSince
+		d.downAt, d.downSince = now.Add(-timing.OutageThreshold), d.loadedDownSince
 	}
 	q.options.Logger.Debug("destination is unreachable", "domain", d.domain)
 	var waiting []*entry

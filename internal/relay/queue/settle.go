@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 // settlement is what one transaction records for a stream.
@@ -247,7 +248,7 @@ func (q *Queue) reportOutcomes(tx *store.Tx, e *entry, message envelope.Envelope
 // recordResults records the results for the recipients of message, who are in one
 // domain and in e. Deferred recipients move to tableRetry, so that they hold up nobody.
 // attemptedAt is the start of the attempt, so that a message is never refused on the
-// evidence of an attempt from before its Lifetime ended.
+// evidence of an attempt from before its lifetime ended.
 func (q *Queue) recordResults(tx *store.Tx, e *entry, message envelope.Envelope, results []envelope.Result, attemptedAt time.Time) error {
 	// A settlement that failed for lack of space would keep the queue from freeing any.
 	defer tx.UseReserve(store.WholeReserve)()
@@ -257,7 +258,7 @@ func (q *Queue) recordResults(tx *store.Tx, e *entry, message envelope.Envelope,
 	for index := range results {
 		switch result := &results[index]; {
 		case result.Status != envelope.Deferred:
-		case age >= Lifetime:
+		case age >= timing.QueueLifetime:
 			*result = envelope.NewResult(554, "5.4.7 delivery time expired; last error: "+result.Reason)
 		case result.Code == envelope.CodeSendWhole && e.IsSliced && !e.SendsWhole:
 			wholeIndexes[message.Recipients[index]] = append(wholeIndexes[message.Recipients[index]], index)
@@ -306,8 +307,8 @@ func (a *attempt) reportUnreachable(ctx context.Context, reason string) error {
 	if rows.backlogCount == 0 || s.reportedThrough[deferralReported] >= rows.lastSequence && a.startedAt.Before(s.reportAt) {
 		return nil
 	}
-	a.areRows, s.reportAt = true, a.startedAt.Add(Lifetime)
-	err := a.visitOldRows(ctx, &cursor, Lifetime, func(page []*section) error { return a.settleAll(ctx, page, result) })
+	a.areRows, s.reportAt = true, a.startedAt.Add(timing.QueueLifetime)
+	err := a.visitOldRows(ctx, &cursor, timing.QueueLifetime, func(page []*section) error { return a.settleAll(ctx, page, result) })
 	for reached, minAge := deferralDelayed, DelayThreshold; reached > deferralNone && err == nil; reached, minAge = reached-1, 0 {
 		s.reportedThrough[reached] = max(s.reportedThrough[reached], cursor)
 		err = a.visitOldRows(ctx, &s.reportedThrough[reached], minAge, func(page []*section) error { return a.reportDeferral(ctx, page, result, reached) })

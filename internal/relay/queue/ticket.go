@@ -10,21 +10,16 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 )
 
-const (
-	// BacklogAge is the age of the oldest unsent update at which its destination
-	// has a backlog.
-	BacklogAge = time.Minute
-	// OutageThreshold is the time without contact after which a destination may
-	// have died with the mail that it accepted.
-	OutageThreshold = 10 * time.Minute
-)
+// BacklogAge is the age of the oldest unsent update at which its destination
+// has a backlog.
+const BacklogAge = time.Minute
 
 var (
 	// ErrLimited means that the owner of a message, or the relay, has too much mail
 	// queued. The caller tries again later.
 	ErrLimited = errors.New("too much mail is waiting for delivery")
 	// ErrUnknownTicket means that the relay has lost the message of a ticket, that
-	// the ticket is a week older than Lifetime, or that it belongs to another owner.
+	// the ticket is a week older than timing.QueueLifetime, or that it belongs to another owner.
 	ErrUnknownTicket = errors.New("unknown ticket")
 )
 

@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 // An update does not name its owner, so a server that has accepted it sends a bounce to the update
@@ -58,6 +59,6 @@ func (q *Queue) deleteExpiredUpdateOwners(ctx context.Context) error {
 	now := q.options.ExpiryClock.Now()
 	return q.deleteRowsIf(ctx, tableUpdateOwners, func(value []byte) bool {
 		owner, _ := decodeUpdateOwner(value) // An invalid row has the zero time.
-		return now.Sub(owner.savedAt) > receiptLifetime
+		return now.Sub(owner.savedAt) > timing.ReceiptLifetime
 	})
 }

@@ -26,6 +26,7 @@ import (
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/slot"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -36,8 +37,6 @@ const (
 )
 
 const (
-	// Lifetime is how long a record is kept after its last write.
-	Lifetime = 1096 * 24 * time.Hour
 
 	// overheadBytes is charged for each record on top of its ciphertext.
 	overheadBytes = 256
@@ -64,7 +63,7 @@ type Options struct {
 	Slots  *slot.Schedule
 	// Peers sends requests that other relays can attribute to Domain.
 	Peers peer.Caller
-	// Clock times the limits. ExpiryClock ends the Lifetime.
+	// Clock times the limits. ExpiryClock ends the lifetime of a record.
 	Clock, ExpiryClock *clock.Clock
 	Logger             *slog.Logger
 	// VoucherQuotaBytes bounds what one other operator's relays can store here.
@@ -245,7 +244,7 @@ func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.Record
 		return api.RecordResult{Error: refusal}, nil
 	}
 	if stored.Sequence == 0 {
-		s.timers.Add(tx, now.Add(Lifetime), operation.Key[:])
+		s.timers.Add(tx, now.Add(timing.RecordLifetime), operation.Key[:])
 	}
 	saveRow(tx, operation.Key, row{Record: written, voucher: voucher, writtenAt: now, isUnverified: !isVerified})
 	tx.OnCommit(func() {
@@ -273,7 +272,7 @@ func (s *Service) expireRecord(tx *store.Tx, reference []byte) error {
 	if err != nil {
 		return err
 	}
-	if expiresAt := stored.writtenAt.Add(Lifetime); s.options.ExpiryClock.Now().Before(expiresAt) {
+	if expiresAt := stored.writtenAt.Add(timing.RecordLifetime); s.options.ExpiryClock.Now().Before(expiresAt) {
 		s.timers.Add(tx, expiresAt, reference)
 		return nil
 	}

@@ -15,8 +15,8 @@ import (
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/peer"
-	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/internal/timing"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -172,15 +172,15 @@ func TestQuotaRefusesNewRecordsUntilOldOnesExpire(t *testing.T) {
 	}})
 	f.requireResult(f.buildWrite(recordRelay, 1, nil), "", 0)
 	f.requireResult(f.buildWrite(recordRelay, 2, nil), api.CodeRateLimited, 0)
-	f.Clock().Jump(records.Lifetime / 2)
+	f.Clock().Jump(timing.RecordLifetime / 2)
 	f.requireResult(f.buildWrite(recordRelay, 2, nil), "", 0)
-	f.Clock().Jump(records.Lifetime/2 + time.Hour)
+	f.Clock().Jump(timing.RecordLifetime/2 + time.Hour)
 
 	firstKey := f.signer.Key()
 	f.signer = record.NewSigner([32]byte{2})
 	f.requireResult(f.buildWrite(recordRelay, 1, nil), api.CodeForbidden, 0)
 	f.requireResult(api.RecordOperation{Relay: recordRelay, Key: firstKey}, "", 2)
-	f.Clock().Jump(records.Lifetime / 2)
+	f.Clock().Jump(timing.RecordLifetime / 2)
 	f.WaitUntil("the first record expires", func() bool {
 		stored, err := f.API().GetRecord(t.Context(), recordRelay, firstKey)
 		return err == nil && stored == nil

@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/timing"
 )
 
 func expectCode(t *testing.T, description string, code, expected int) {
@@ -70,7 +71,7 @@ func TestDeadRelayCausesADelayReportAndThenAFailureReport(t *testing.T) {
 		t.Errorf("the first report came after %s, expected at least %s", age, queue.DelayThreshold)
 	}
 	expected := []string{"m1 bob@two.test delayed 4.4.1", "m1 bob@two.test failed 5.4.7"}
-	if reports := summarizeReports(t, f.waitForMail(alice, 2, queue.Lifetime/10)); !slices.Equal(reports, expected) {
+	if reports := summarizeReports(t, f.waitForMail(alice, 2, timing.QueueLifetime/10)); !slices.Equal(reports, expected) {
 		t.Errorf("reports are %q, expected %q", reports, expected)
 	}
 }
