@@ -1,0 +1,23 @@
+# One definition for each protocol timer
+
+**Problem.** Devices and relays must agree on several durations, but each side had its own constant, and only comments
+said why a value was safe. More than ten constants meant 30 days.
+
+**Decision.** `internal/timing` defines the timers that a promise names or that two parties share. Its test has the inequalities
+between them, each with its reason. Callers use the constants directly: an alias in each package would have kept two names for each.
+
+| Quantity | Definitions before |
+|---|---|
+| `DrainDuration` | The relay's default, the ledger's, the absence after which a device distrusts its relays, and the 32 days of a relaxed shutdown notice, which are a drain and the spread of moves |
+| `UploadLifetime` | The holder's and the device's |
+| `QueueLifetime` | The queue's, and the number of prompt lookups |
+| `OutageThreshold` | The queue's, the ledger's and that of `announce` |
+
+`HandoverTimeout` is also 30 days, but concerns other servers' queues. Four values stay in their packages, because they only happen to be 30 days:
+`chat.maxWritingAge`, `account.inactivityGap`, `mailbox.recoveryPeriod`, and `drain.defaultDuration`, which describes stored rows.
+`StandbyDelay` had two meanings, and the second is now `ReleaseAlignment`. The checker keeps its own constants, so that it notices a wrong one.
+
+**No value changed.** The compiler's listing (`go build -gcflags=-S`, without positions) is the same before and after
+for all 18,121 functions of the 16 changed packages. It omits static data, of which only `ledger.lookupBackoff` uses a timer.
+
+**The tightest inequality** is the deferral: the hold, the longest deferral of a standby and one round take 29 minutes and 50 seconds of the 30.
