@@ -52,13 +52,18 @@ and contacts learned an address whose password nobody had.
 | Make it conditional on the account record on the same relay | Chosen, with the next. Alone, it loses the password if one record relay has both, the device crashes, and that relay dies. |
 | Store the change as a proposal before the request, and complete it after a crash | Chosen. Alone, it fails if the device never returns. |
 
-Each has a test that fails without it. Only the first compare-and-swap carries the locator, since a merged sibling's change may have retired it.
+Only the first compare-and-swap carries the locator, since a merged change may have retired it.
+
+**That was not enough for an account with siblings.** If one record relay had missed a sibling's `--retire-locator`, the compare-and-swap succeeded there, and the retired
+locator named the new address to every blocked contact. The conflicts on the other two came too late. Such an account again writes its locator after the merge with all copies
+(`TestRecordRelayThatMissedARetirementGetsNoLaterAddressUnderTheRetiredLocator`). With two devices, a move thus costs 5 HTTPS requests and 11 transactions instead of 4 and 8.
 
 ## Signatures
 
 The first attempt [confirmed forged records](bugs/forged-first-record.md) to devices, and answered `unchanged` for them. Now the device's relay verifies, so a
 device gets the same answers as before. Only a relay that lies gets a success for a forgery, and every read and conflict treats that as absent.
-Batch verification gained nothing at the three signatures of a request: 142 to 148 µs for three. The library's last change is from 2023, so a test compares it with `crypto/ed25519`.
+Batch verification gained nothing at the three signatures of a request: 142 to 148 µs for three. The library's last change is from 2023, so it only verifies, and a test compares it with `crypto/ed25519`, which has the secret keys and signs.
+Both gave the same answer for 4,061 edge cases from the library's test data (small order, non-canonical encodings, Wycheproof), of which 503 are valid. The cost of signing with the standard library was not measured.
 
 ## Overload
 

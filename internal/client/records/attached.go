@@ -34,7 +34,13 @@ func (p *RecordProxy) AttachWrite(hosts []string, key record.Key, sealed record.
 // AttachLocator is AttachWrite for the locator of changed. Each host takes it only together with the account
 // record of changed, so that no contact learns an address that the devices cannot. Its hosts are therefore
 // those that are record relays of previous too. It returns the key for ListConfirmed.
+//
+// It attaches nothing if the account has siblings. One of them may have retired the locator, and a
+// host that has missed that change reports no conflict.
 func (p *RecordProxy) AttachLocator(previous *account.State, changed *announce.Account) (record.Key, error) {
+	if changed.State.HasSiblings() {
+		return record.Key{}, nil
+	}
 	hosts := slices.DeleteFunc(slices.Clone(changed.State.ListRecordRelays()), func(host string) bool { return !slices.Contains(previous.ListRecordRelays(), host) })
 	// A confirmed locator stands for the invite records too, which ReconcileLocator writes with it.
 	if invitationWrites, err := p.client.listInvitationWrites(changed, hosts); err != nil || len(invitationWrites) > 0 {
