@@ -8,6 +8,7 @@ package record
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
@@ -16,7 +17,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"golang.org/x/crypto/chacha20poly1305"
 
 	"example.org/vostok/internal/format/eddsa"

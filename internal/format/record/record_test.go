@@ -40,7 +40,7 @@ func TestSealedRecordOpensOnlyUnchanged(t *testing.T) {
 	})
 }
 
-// Earlier releases sign and verify with crypto/ed25519. The key of small order has signatures that verifiers disagree on.
+// Earlier releases verify with crypto/ed25519. The key of small order has signatures that verifiers disagree on.
 func TestSignaturesAgreeWithTheStandardLibrary(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		seed := [32]byte(rapid.SliceOfN(rapid.Byte(), 32, 32).Draw(t, "seed"))
@@ -85,7 +85,7 @@ func FuzzOpen(f *testing.F) {
 			}
 		}
 		forged := Record{Sequence: 1, Ciphertext: input}
-		forged.Signature = ed25519.Sign(ed25519.PrivateKey(signer.private), forged.buildSignedMessage())
+		forged.Signature = ed25519.Sign(signer.private, forged.buildSignedMessage())
 		if plaintext, err := forged.Open(signer.Key(), [32]byte{9}); err == nil {
 			t.Fatalf("ciphertext made without the key opens as %x", plaintext)
 		}
