@@ -262,18 +262,30 @@ func (l lostReplyTransport) RoundTrip(request *http.Request) (*http.Response, er
 
 func TestLosingDeviceLeavesNoChangeOnARecordRelayThatDoesNotAnswer(t *testing.T) {
 	t.Parallel()
+	for name, losesReads := range map[string]bool{"from the first write on": false, "from the start": true} {
+		t.Run(name, func(t *testing.T) { checkLosingDevice(t, losesReads) })
+	}
+}
+
+func checkLosingDevice(t *testing.T, losesReads bool) {
+	t.Parallel()
 	relays := relaytest.Start(t, 4, relaytest.Options{Configure: suggestRecordRelays("relay4.test")})
 	laptop := createTestDevice(t, relays, 0)
 	phone := laptop.linkSibling()
 	syncDevices(laptop, phone)
 	directAPI := phone.API
+	var isStalled atomic.Bool
+	lossyAPI := api.NewClient(lostReplyTransport{phone.Tunnels, "relay4.test", &isStalled})
+	if isStalled.Store(losesReads); losesReads {
+		phone.API = lossyAPI
+	}
 	replaced := phone.getFirstLogin().Address
 	phone.Options.OnEvent = func(event types.Event) {
 		if _, isProposal := event.(types.ChangeProposed); isProposal {
 			relays.Stop(3)
 			replaceSimultaneously(t, []*testDevice{laptop}, []string{"relay2.test"})
 			relays.Restart(3)
-			phone.API = api.NewClient(lostReplyTransport{phone.Tunnels, "relay4.test", new(atomic.Bool)})
+			phone.API = lossyAPI
 		}
 	}
 	if _, err := phone.Moves.SaveReplacement(t.Context(), replaced, "relay3.test"); !errors.Is(err, move.ErrAlreadyReplaced) {

@@ -33,3 +33,22 @@ func TestMoveThatOnlyTheRelaysHaveSavedSucceeds(t *testing.T) {
 		t.Errorf("the addresses are %v, expected %v on %s", actual, result.Addresses, relays.Domain(1))
 	}
 }
+
+// The trigger fails the write of the proposal, so no relay may learn the change.
+func TestMoveThatCannotBeProposedHasNoEffect(t *testing.T) {
+	relays, alice, _ := startChat(t, 2)
+	syncInTurn(alice)
+	database, err := sql.Open("sqlite", store.GetDatabasePath(alice.directory))
+	requireNoError(t, err)
+	defer func() { requireNoError(t, database.Close()) }()
+	_, err = database.ExecContext(t.Context(),
+		"CREATE TRIGGER refuse_change BEFORE INSERT ON state WHEN instr(CAST(NEW.value AS TEXT), '@relay2.test') BEGIN SELECT RAISE(ABORT, 'refused'); END")
+	requireNoError(t, err)
+	if result, err := alice.Move(t.Context(), relays.Domain(1), types.MoveOptions{}); err == nil || !strings.Contains(err.Error(), "refused") {
+		t.Fatalf("Move = %+v, %v; expected the failure of the profile", result, err)
+	}
+	_, err = database.ExecContext(t.Context(), "DROP TRIGGER refuse_change")
+	requireNoError(t, err)
+	syncDevices(alice)
+	alice.requireDomains(relays.Domain(0))
+}
