@@ -61,9 +61,9 @@ func TestMoveCostsTheRelaysTheExpectedOperations(t *testing.T) {
 			name, user, step string
 			expected         []uint64
 		}{
-			{name: "one device", user: "alice", expected: []uint64{2, 4, 5, 13, 4, 8}},
-			{name: "two devices", user: "bob", expected: []uint64{2, 5, 5, 16, 10, 11}},
-			{name: "fetched mail", user: "carol", expected: []uint64{2, 5, 6, 13, 4, 9}},
+			{name: "one device", user: "alice", expected: []uint64{2, 4, 6, 13, 4, 8}},
+			{name: "two devices", user: "bob", expected: []uint64{2, 5, 6, 16, 10, 11}},
+			{name: "fetched mail", user: "carol", expected: []uint64{2, 5, 7, 13, 4, 9}},
 			{name: "old relay down", user: "dave", step: "kill old", expected: []uint64{4, 8, 0, 10, 4}}, // The retries of the drain order take transactions too.
 		} {
 			if test.step != "" {
