@@ -3,6 +3,7 @@ package network
 import (
 	"errors"
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,14 @@ func (h *history) getOverloadDelay(port relayPort) (delay time.Duration, isOverl
 	defer h.mutex.Unlock()
 	state := h.overloads[port]
 	return time.Until(state.retryAt), !state.isExpired()
+}
+
+// IsOverloaded reports whether a recent dial to domain has ended with ErrOverloaded, and none to that port has succeeded since.
+func (n *Network) IsOverloaded(domain string) bool {
+	return slices.ContainsFunc(Services(), func(service Service) bool {
+		_, isOverloaded := n.history.getOverloadDelay(relayPort{domain, service})
+		return isOverloaded
+	})
 }
 
 // recordDial ends the backoff of port after a success, and extends it after ErrOverloaded.

@@ -36,6 +36,9 @@ func TestOverloadAlertEndsTheSearchForOtherNodesAndPorts(t *testing.T) {
 		if requireOverload(); dialCount.Load() != 2 || time.Since(start) > 5*time.Second {
 			t.Errorf("the dial took %d connections and %v, expected 2 and at most 5 s", dialCount.Load(), time.Since(start))
 		}
+		if !relays.IsOverloaded("relay.test") || relays.IsOverloaded("other.test") {
+			t.Error("expected only relay.test to count as overloaded")
+		}
 		for ; time.Since(start) < 3*time.Minute; time.Sleep(time.Second) {
 			requireOverload()
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 
 	"example.org/vostok/client/types"
@@ -17,6 +18,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/hedge"
+	"example.org/vostok/internal/network"
 )
 
 // inspection is what the relays have just said.
@@ -101,6 +103,9 @@ func (c *Client) DescribeUnreachableRelay() (string, error) {
 			if relay.IsFailing() {
 				status.FailingSince, status.Problem = relay.FailingSince, "the last attempt has failed"
 			}
+			if relay.IsFailing() && c.Network.IsOverloaded(relay.Address.Domain()) {
+				status.Problem = network.ErrOverloaded.Error()
+			}
 			relays = append(relays, status)
 		}
 	}
@@ -113,6 +118,9 @@ func describeRelayProblem(relays []types.RelayStatus) string {
 	for _, relay := range relays {
 		if isWorking(relay) {
 			continue
+		}
+		if strings.HasSuffix(relay.Problem, network.ErrOverloaded.Error()) {
+			return fmt.Sprintf("your relay %s is overloaded; 'vostok run' keeps trying, and nothing is lost", relay.Address.Domain())
 		}
 		advice := "'vostok move' gives you a new address and tells your contacts; 'vostok relays' lists the choices for 'vostok move RELAY'"
 		if slices.ContainsFunc(relays, isWorking) {
