@@ -33,7 +33,8 @@ const (
 	destinationCount = 10
 	mailboxCount     = 4000
 	ownerCount       = 2000
-	uploaderCount    = 16
+	// uploaderCount fills the commits of a busy relay, which are almost a second apart.
+	uploaderCount = 256
 	// uploadSize is the number of recipients of each upload.
 	uploadSize   = 2 * keyupdate.ChunkSize
 	chatInterval = 20 * time.Millisecond
@@ -275,7 +276,11 @@ func sendUploads(b *testing.B, relays *network.Network, count int, drawRecipient
 			client := api.NewClient(relays.NewHTTPTransport())
 			for number := int(startedCount.Add(1)); number <= count; number = int(startedCount.Add(1)) {
 				upload := builder.buildUpload(drawRecipient)
-				if _, err := client.PutUpload(b.Context(), buildMoverLogin(0, number), upload); err != nil {
+				_, err := client.PutUpload(b.Context(), buildMoverLogin(0, number), upload)
+				for ; api.HasCode(err, api.CodeRateLimited); _, err = client.PutUpload(b.Context(), buildMoverLogin(0, number), upload) {
+					time.Sleep(time.Second)
+				}
+				if err != nil {
 					return err
 				}
 			}
