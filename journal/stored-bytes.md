@@ -70,3 +70,9 @@ The collector's percentage allowed a headroom of 256 MiB, and the runtime keeps 
 
 That headroom was first half the memory with pointers, as before. In an overloaded surge at `e8142287`, that rule had cost leaders with 50,000 connections 34% of
 their time. It is now all of that memory (`1157a8b1`), so such a relay takes more than 1,536 MiB instead of thrashing.
+
+A holder on one node peaked at 1,386 MiB in one run of `BenchmarkBacklog` with 32 million deliveries: it took 80,000 uploads, and had released a third of them when I stopped it.
+It had no mail of its own and no connected devices, so the largest node of the whole surge remains to be measured.
+
+That run showed another cost. Its destinations had been down, so the holder queried the IDs before it sent them, and each query decodes the whole mailbox.
+With 4,000 mailboxes of thousands of updates each, that was 98% of the destinations' time. A mailbox in the surge has 70 updates on average. I did not change it.
