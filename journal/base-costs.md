@@ -104,3 +104,7 @@ CPU µs per write and `fdatasync`, 600 interleaved calls each:
 Every one of these is paid per event, and a relay there has a few events a second. They fall only with fewer requests and commits.
 The monitor thread wakes for each blocking system call and each timer of an idle process. Go has no setting for that, and raw
 system calls for the log [froze a relay](bugs/slow-fsync-freezes-relay.md).
+
+One run of `bench/peer` at `add85f5e` made 7,142 deliveries per relay CPU-second, which is 20.6 times Postfix and Dovecot against a target of 60.
+Other work kept the machine at a load average of about 300, and the flood's chat p99 was 84 s, so that is not comparable with the 31 times of an idle machine.
+It stored 753 bytes per delivery, against 696 in a run at about `5fec16d4`. I did not trace that increase. Its 34,000 links each cost a handshake and a probe, for 60 deliveries on average.
