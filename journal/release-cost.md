@@ -35,7 +35,7 @@ was even lower without them. The spread is about 3 s, and each should save about
   nearly half; that is not measured. The 99th percentile from saving to applying rose from 206 to 232 s. A longer interval would let the standby come first.
 - **Keys only for branched drains** (ca90ada1, 0a1bf5cf). One drain with two targets among an update's 70 draining recipients gave all 70 forwards a deduplication key, and each then cost a scan and a row.
   Storing updates fell from 2.2 and 2.1 s to 1.0 and 1.2 s in the profiles. The build above keys all forwards, and the former code an estimated five in six.
-- **Shared queries** (73f424ca). A standby or a takeover asked each relay once per upload. A round now asks once for about 6,000 IDs, and a busy relay delays its recipients instead of getting a repeat. The gain is not measured.
+- **Shared queries** (73f424ca). A standby or a takeover asked each relay once per upload. A round now asks once for about 6,000 IDs, and a busy relay delays its recipients instead of getting a repeat. The gain is not measured. At first, a request that reached its timeout lost all its answers, so one silent relay delayed every other (d1a328cc).
 - **No watch during a forward.** An online mover found the updates of moved contacts absent for the seconds of a slot, and its relay then polled their record relays for as long as it stayed connected.
   With 20 relays, 263 movers and 15% of the devices online, polls fell from 227 to 32, and lookups from 96 to 69.
 

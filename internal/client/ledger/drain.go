@@ -142,6 +142,9 @@ func (d *Drain) ApplyReply(goal DrainGoal, reply DrainReply, now time.Time) {
 		d.applyRetirementReply(reply, now)
 		return
 	}
+	if goal.State == AddressDraining && d.NeedsRetirement() { // It became overdue during the request, and waits for the relay's proof.
+		return
+	}
 	previous, err := *d, reply.Err
 	d.Version, d.At, d.IsDue, d.Unanswered, d.Failure = goal.Request.Version, now, false, 0, DrainFailure{}
 	if err == nil || reply.IsOrdered {

@@ -34,3 +34,17 @@ func TestLastFetchWaitsForNoProofFromAProviderWithoutTheAPI(t *testing.T) {
 		t.Errorf("the last fetch of %+v is not due", drain)
 	}
 }
+
+func TestDrainThatBecomesOverdueDuringARequestResumesAfterTheProof(t *testing.T) {
+	removal, goal := Removal{At: time.Unix(1e9, 0), IsOwn: true}, DrainGoal{Request: api.DrainRequest{Version: 1}}
+	for _, reply := range []DrainReply{{Err: errors.New("connection refused")}, {Status: api.DrainStatus{EndsIn: api.Duration(timing.DrainDuration)}}} {
+		var drain Drain
+		drain.ApplyOverdue(removal, true)
+		if drain.ApplyReply(goal, reply, removal.At.Add(2*timing.DrainDuration)); !drain.NeedsRetirement() {
+			t.Fatalf("after the reply %+v the drain is %+v, expected one that waits for the proof", reply, drain)
+		}
+		if drain.ApplyReply(drain.GetRetirementGoal(), DrainReply{}, removal.At); drain.Ended {
+			t.Errorf("after the reply %+v and the proof the drain is %+v, expected one that has not ended", reply, drain)
+		}
+	}
+}
