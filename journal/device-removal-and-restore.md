@@ -40,3 +40,9 @@ Mail that arrives between the block and its publication is still shown by the si
 Only the lost device had the withdrawal, so a restore revived the link. Ending all links at a restore, as `8252bf8` did, breaks every printed one. Pausing them until the user confirms
 loses the joins in between. The fault was that the command reported success for something that no relay had. It now fails unless most copies of the account record have the withdrawal,
 and a restored device reads half of them before it answers.
+
+## A profile directory that is put back
+
+An only device read just its own relay's copy of the account record. If that relay had been down during an addition, a directory from before it never learned of the address. `run` now reads the record
+relays once at its start. `sync` does not, since that would add three requests between relays to every sync of every user. It finds the change when its own relay fails, or with its next change.
+`vostok restore` adds a sibling, and so always read all copies.
