@@ -141,7 +141,7 @@ temporary tests on the fixtures of `federation` and `queue`, which were not comm
 The last row needs a proxy that terminates TLS in front of the relay, or a receiver that does not
 accept the sender's certificate. Recipients then get each other's anonymous key packets, and an
 update whose reply was lost on a link can arrive twice. These paths are older than the change, and
-`docs/delivery.md` lists them. But `docs/guarantees.md` promises a contact on a Vostok relay only
+the page on delivery lists them. But `docs/guarantees.md` promises a contact on a Vostok relay only
 their own key packet, and states no such limit. The proxies of `test/blackbox` pass TLS through, so
 its seeds do not cover these paths.
 
@@ -200,7 +200,7 @@ includes users whose devices are all lost, and is not in the report.
 | Early elections | Safe. Each is a pre-vote, the vote floor applies, and a node that is catching up never campaigns. Reads use no lease, so forgetting a leader cannot make one stale. Each trigger causes one campaign. Seven runs of `scenarios/faults`, sampled while in progress, were in terms 6 to 9. |
 | Deferred commit index | Safe: to Raft it is a delay of one heartbeat. Followers serve no reads, and a new stream drops the buffer. |
 | Preloaded states | Safe. Every write of a mailbox, a drain or an account's state touches its cache key, which excludes it from the page. A failed commit discards the page, and a new term has new caches. No fault test had enough mailboxes to start a preload, and the drain's had no test; the [independent check](independent-check.md) now covers both. |
-| The collector's target | Changes no answer. A busy heap can take 2.5 times its live size, which `docs/storage.md` states. |
+| The collector's target | Changes no answer. A busy heap can take 2.5 times its live size, which the page on storage states. |
 | New profiles skip the migrations | Safe. A test compares their columns and indexes with those of an upgraded profile. |
 
 One cost of the early election remains. A node reports its role every 250 ms, so a new leader that

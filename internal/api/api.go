@@ -1,10 +1,3 @@
-// Package api defines the HTTPS interface between a device and its relays: the
-// JSON bodies, their validation, and a client.
-//
-// Start at [Client]. A relay decodes the same types and calls their Validate
-// methods. Everything below [PathPrefix] stays compatible: fields are only
-// added, and both sides ignore fields that they do not know. Requests carry
-// durations, never device timestamps. docs/protocol.md is the specification.
 package api
 
 import (

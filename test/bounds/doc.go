@@ -1,5 +1,5 @@
 // Package bounds floods real relay processes that have 1 GiB of memory and the
 // default limits, from one or 100 loopback addresses. The tests check that the relay
 // stays healthy and serves others. The benchmarks measure by how much it slows them
-// down; docs/limits.md has the command.
+// down; docs/performance.md has the command.
 package bounds

@@ -1,6 +1,3 @@
-// Package cluster tests a three-node relay through the vostok binary, with a
-// one-node relay as its peer. docs/replication.md says how to run the same
-// workload against separate machines.
 package cluster
 
 import (

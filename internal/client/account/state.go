@@ -1,10 +1,3 @@
-// Package account holds the state that all devices of one user share: the
-// changes of the relay list, the linked devices, and how far the newest list is announced.
-//
-// Start at [State]. [State.Merge] is commutative, associative and idempotent,
-// and the relay list and its version are pure functions of the set of changes,
-// so devices converge in whatever order they exchange their states. The package
-// does no I/O. The output of [State.Marshal] stays readable by later releases.
 package account
 
 import (

@@ -1,11 +1,3 @@
-// Package announce decides what a device does to tell the contacts about its relay
-// list, and to keep its records.
-//
-// Start at [Evidence]. [Evidence.Assess] compares the address book with what holders
-// and records have shown, and [Evidence.PlanUploads] returns the requests that are
-// missing. Both are level-triggered, so any device can finish the work of another
-// and no crash loses a step. The package does no I/O; the caller supplies time and
-// results. docs/protocol.md states the invariants.
 package announce
 
 import (

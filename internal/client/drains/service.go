@@ -1,4 +1,3 @@
-// Package drains asserts the state of each address that the account has removed: draining, and then retired.
 package drains
 
 import (

@@ -1,7 +1,7 @@
 // Package fetch reads a mailbox over IMAP (RFC 9051).
 //
 // Start at Dial. A Session yields messages in batches, so that the caller can store many with
-// one fsync. A Vostok relay pushes new ones (docs/imap.md), and with any other the session
+// one fsync. A Vostok relay pushes new ones (package imapd), and with any other the session
 // waits in IDLE (RFC 2177). The caller stores the cursor together with the messages.
 package fetch
 

@@ -93,7 +93,7 @@ type Decision struct {
 	ReviewAt time.Time
 }
 
-// Decide is the decision table of docs/ledger.md, for chat and updates. The first case that matches applies.
+// Decide is the decision table of the package comment, for chat and updates. The first case that matches applies.
 func Decide(delivery Delivery, input Input) Decision {
 	d := decider{Decision{Delivery: delivery}, input}
 	d.Resend.To = slices.DeleteFunc(slices.Clone(d.Resend.To), func(to address.Address) bool { return !d.isListed(to) })

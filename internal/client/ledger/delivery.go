@@ -1,8 +1,3 @@
-// Package ledger decides what a device still owes: each chat message and list version to
-// each recipient, a drain to each removed address, a lookup for each contact that
-// mail does not reach, and its history to its siblings.
-//
-// Start at [Decide]. The package does no I/O. docs/ledger.md states the rules.
 package ledger
 
 import (

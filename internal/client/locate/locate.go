@@ -1,5 +1,3 @@
-// Package locate looks for newer relay lists of the contacts that mail does not
-// reach, on the record relays that their certificates name.
 package locate
 
 import (

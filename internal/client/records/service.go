@@ -1,5 +1,3 @@
-// Package records keeps the account state and the locator, in the profile and in
-// signed records on relays.
 package records
 
 import (

@@ -1,9 +1,3 @@
-// Package siblings makes the devices of one user agree, also after a relay or a device
-// has lost mail.
-//
-// Each device mails a digest of its messages, contacts and groups to the account daily,
-// and after any sign of a loss. A sibling with another digest answers with its
-// inventory, and a device that has items beyond an inventory mails them as history.
 package siblings
 
 import (

@@ -1,10 +1,3 @@
-// Package drainorder is the format of the signed state of an address.
-//
-// A device that cannot reach its old relay puts the field from [FormatField] in
-// a mail to the old address. Its new relay then retries the delivery, and can
-// neither alter the order nor log in with it. After the drain, a device posts the result
-// of [SignRetirement]. The old relay uses [Parse] or [Decode], and [Order.Verify].
-// docs/protocol.md is the specification.
 package drainorder
 
 import (

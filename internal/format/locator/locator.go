@@ -1,9 +1,3 @@
-// Package locator lets the holder of an old certificate find the current one.
-//
-// A certificate carries a [Locator]: the name of a signed record, the secret
-// that decrypts it, and the relays that keep it. The owner calls [Derive] and
-// [Owner.Seal]; a contact calls [Parse] and [Locator.Open]. The encoding of a
-// Locator is wire format; see docs/protocol.md.
 package locator
 
 import (

@@ -1,7 +1,7 @@
 // Package mailbatch is the binary form in which a relay sends messages to a Vostok device.
 // A slice of an update travels without its MIME structure and base64, which the device adds.
 //
-// docs/imap.md specifies the format. Start at [Entry].
+// Package imapd specifies the format. Start at [Entry].
 package mailbatch
 
 import (

@@ -1,9 +1,3 @@
-// Package record defines signed records: small encrypted values that relays
-// store under an Ed25519 public key and can neither read nor forge.
-//
-// A writer derives a [Signer] from a secret and calls [Signer.Seal]. A relay
-// calls [Record.Verify], and a reader [Record.Open]. The signed message and the
-// ciphertext layout are wire format; see docs/records.md.
 package record
 
 import (

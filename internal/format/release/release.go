@@ -1,9 +1,3 @@
-// Package release defines the two records through which the holders of an
-// account's updates coordinate, and the tags that name addresses in them.
-//
-// Devices sign the [Release] record, which names the newest version. The holders
-// of one version sign its [Progress] record, which is both their lease and the
-// evidence of deliveries. The encodings are wire format; see docs/protocol.md.
 package release
 
 import (

@@ -1,8 +1,3 @@
-// Package account stores a relay's accounts and checks their passwords.
-//
-// An account is created at first login ([Service.Authenticate]), may be retired
-// at the end of a drain, and is finally deleted. Its row stays forever, so an
-// address is never given to anyone else.
 package account
 
 import (

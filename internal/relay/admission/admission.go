@@ -1,9 +1,3 @@
-// Package admission decides who is charged for a request, and limits what one
-// client can take from a relay: connections, failed logins, new accounts,
-// recipients and uploads. docs/limits.md describes each limit.
-//
-// A client is an IPv4 address or an IPv6 /64 network. The counts are in memory,
-// and start again when the relay does.
 package admission
 
 import (

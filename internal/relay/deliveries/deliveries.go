@@ -1,7 +1,3 @@
-// Package deliveries answers an account's questions about its deliveries.
-//
-// Start at Service.Answer. It asks the holder, then the queue, and then the destination. Mail moves
-// in that order too, so a delivery that is on its way is never absent. See docs/delivery.md.
 package deliveries
 
 import (

@@ -1,14 +1,3 @@
-// Package drain forwards the mail of a removed address and retires the address
-// when its drain ends.
-//
-// Each message is handed to the queue once per target, by reference: new mail in
-// the transaction that stores it, and the backlog in transactions that also advance
-// a cursor. Messages are forwarded unchanged, so the author's DKIM signature
-// stays valid along a chain, and a loop ends at the first mailbox that
-// recognizes the message. The mailbox keeps its own copy until the drain ends, or
-// until it needs the room.
-//
-// Start at address_state.go, where every change that an owner makes is decided.
 package drain
 
 import (

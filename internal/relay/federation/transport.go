@@ -1,8 +1,3 @@
-// Package federation carries mail between relays.
-//
-// Transport sends it, by the best protocol that the destination has: native batches,
-// /mxdeliv or SMTP. Receiver accepts all but the last; package smtpd
-// accepts that. docs/delivery.md specifies the native formats.
 package federation
 
 import (

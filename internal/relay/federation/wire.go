@@ -14,7 +14,7 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// The native protocol with marks; see docs/delivery.md.
+// The native protocol with marks; see the package comment.
 const (
 	streamVersion = 4
 	// maxBatchBytes limits a request, apart from the data of a large message.

@@ -1,10 +1,3 @@
-// Package holder keeps the uploads of relay changes, and sends each under a lease
-// that it takes on the account's record relays.
-//
-// Start at [Service.Put], which stores an upload, and [Service.Run], which runs the
-// rounds. The decisions are in upload.go and lease.go, without I/O. The uploads that
-// are due together form a batch, which shares its record requests and its commits.
-// docs/protocol.md states the invariants. The rows in rows.go are on-disk format.
 package holder
 
 import (

@@ -2,7 +2,7 @@ package imapd
 
 import "example.org/vostok/internal/format/mailbatch"
 
-// runExtension serves XVOSTOK, which docs/imap.md specifies.
+// runExtension serves XVOSTOK, which the package comment specifies.
 func (s *session) runExtension(c *command) error {
 	c.expect(' ')
 	switch name := c.readKeyword(); {

@@ -1,8 +1,3 @@
-// Package imapd serves each account's mailbox as the INBOX of an IMAP4rev1
-// server (RFC 3501). docs/imap.md lists the extensions, and specifies XVOSTOK.
-//
-// There are no other mailboxes and no keywords. SEARCH does not match on
-// message contents, which are encrypted. Start reading at session.Resume.
 package imapd
 
 import (

@@ -1,5 +1,3 @@
-// Package intake has the checks that a whole message must pass to enter the
-// relay, whichever protocol carries it.
 package intake
 
 import (

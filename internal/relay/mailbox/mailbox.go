@@ -1,16 +1,3 @@
-// Package mailbox stores the mail of a relay's accounts, and decides when it is
-// accepted and when it is deleted.
-//
-// Start at [Service.Deliver]. Each account has one mailbox, whose messages have
-// ascending UIDs. Mail is deleted when every linked device has acknowledged it
-// ([Service.SetDeviceCursor]), when a client expunges it, or when it expires
-// ([Service.Run]); never while a linked device lacks it, unless a drain has
-// forwarded it and needs the room.
-//
-// A mailbox is a header (header.go), its devices (device.go), runs of entries (entry.go),
-// and a tail of slices that are still in the journal (journal.go). The bytes of slices
-// are in packs (pack.go). Entries keep their delivery IDs, which pass to the fetched index
-// (fetched_index.go), and [Service.FindDeliveries] looks them up. docs/mailboxes.md has the rules.
 package mailbox
 
 import (

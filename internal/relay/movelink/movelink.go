@@ -1,11 +1,3 @@
-// Package movelink lets a user whose app knows no drains, such as Delta Chat, leave
-// a closing relay with one private link.
-//
-// The closing relay is the origin (origin.go). It derives each account's token, and
-// shows it only on that account's own connections. A relay that the notice suggests is
-// a successor (successor.go). At a sign-up it exchanges the token for a ticket, which
-// changes nothing. It redeems the ticket, which starts the drain, once the app has selected the
-// new mailbox. Every request between the two is idempotent; docs/protocol.md specifies them.
 package movelink
 
 import (

@@ -1,10 +1,3 @@
-// Package peer carries requests between relays, authenticated by domain.
-//
-// Two relays share one TLS connection, a link, on which either sends requests.
-// Both present the certificate of their domain. A relay asks for a client
-// certificate only if the client offers the ALPN identifier Protocol, so browsers
-// and chat clients on the same port are never asked. Start at New, Service.Call
-// and Service.Handle; docs/delivery.md specifies the frames.
 package peer
 
 import (

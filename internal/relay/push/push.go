@@ -1,9 +1,3 @@
-// Package push wakes the phones of Delta Chat users when chat arrives.
-//
-// A device registers an encrypted token ([Service.AddToken]). For new chat the relay
-// posts each of the account's tokens to a notifier, as chatmail/notifiers expects,
-// and nothing else. Updates wake nobody, and chat wakes an account at a limited
-// rate. A pending wake-up is stored with its mail, so it outlives a restart.
 package push
 
 import (

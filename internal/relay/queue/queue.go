@@ -1,15 +1,3 @@
-// Package queue delivers mail durably, and knows which deliveries it still has.
-//
-// Start at Queue.Append, which stores a message once in the caller's transaction,
-// and Queue.Run, which hands it to a Transport. The stored messages form a log, whose
-// recent part is also in memory. Each destination has one stream per kind of mail,
-// and a stream is a cursor into that log, so a delivery that succeeds writes nothing
-// of its own. What lags or is deferred moves from the log to rows.
-//
-// A Vostok relay commits the sender's position in a stream, its mark, with the mail.
-// The sender therefore saves its cursors lazily and recovers them from the marks,
-// and a mark that goes back reveals lost mail. See docs/delivery.md for the
-// invariants. The tables in tables.go are on-disk format.
 package queue
 
 import (

@@ -1,9 +1,3 @@
-// Package records stores signed records, and carries its accounts' operations
-// to the record stores of other relays.
-//
-// Keys cost nothing to make, so every write is charged to a voucher: the relay
-// that authenticated the writer. [Service.Exchange] is the voucher's side and
-// [Service.Apply] the store's. Operations on one key are linearizable.
 package records
 
 import (

@@ -10,7 +10,7 @@ import (
 )
 
 // binaryVersion is the first byte of a binary exchange between relays, and of its
-// response. It starts no JSON text. docs/records.md has the layout.
+// response. It starts no JSON text. The package comment has the layout.
 const binaryVersion = 1
 
 // knownSequenceVersion starts a request in which an operation has a known sequence.

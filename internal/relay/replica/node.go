@@ -1,13 +1,3 @@
-// Package replica runs one relay as three nodes, with etcd's Raft library.
-//
-// Start at [Start]. The log entries are the change sets of the store's commit
-// path, so everything in the store is replicated and the code above it does not
-// change. The relay's services run on the leader alone ([Options.Lead]); the
-// other nodes pass their connections to it ([Router.Route]).
-//
-// A node never trusts its disk to be current; recovery.go has the rules. The
-// log, the membership file and the protocol between nodes are versioned; see
-// docs/replication.md.
 package replica
 
 import (

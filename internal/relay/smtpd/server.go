@@ -1,12 +1,3 @@
-// Package smtpd has the relay's two SMTP servers.
-//
-// NewSubmission takes mail from the relay's own users (RFC 6409) and queues
-// it. NewInbound takes mail from other relays (RFC 5321) for local mailboxes
-// only. Both require TLS, accept only what package intake admits, and reply with
-// success only once the message is durable.
-//
-// A client may pipeline whole transactions (RFC 2920, RFC 3030). Its messages are
-// stored in order, and those that arrive during one commit share the next.
 package smtpd
 
 import (

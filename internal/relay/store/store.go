@@ -1,15 +1,3 @@
-// Package store is the relay's durable key-value store.
-//
-// Start at [Store.Update], the only write path, and [Store.View], which reads
-// durable state. Keys are built with [NewKey] and values with [NewEncoder].
-// Large immutable values are reference-counted blobs (see [Tx.PutBlob]).
-//
-// A [Store] runs transactions, and turns each group of them into a change set.
-// A [Disk] appends change sets to segment files, where the blobs stay, and
-// applies their rows to Pebble, which has no log of its own.
-//
-// Table numbers and the key, row and change set encodings are on-disk format; see
-// docs/storage.md.
 package store
 
 import (

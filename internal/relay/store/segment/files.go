@@ -1,10 +1,3 @@
-// Package segment keeps a store's log and its blobs in append-only files.
-//
-// Start at [Log], whose segments hold checksummed records. A record's payload is
-// blobs, which carry checksums of their own ([AppendBlocks]) and are later read
-// where they lie. Blobs that outlive their segment move to an [Archive].
-//
-// The layouts are on-disk format; see docs/storage.md.
 package segment
 
 import (
