@@ -45,7 +45,7 @@ follower, with a p99 of 1.1 s.
 
 ## The whole surge
 
-At 9baeab1, per mover: 7.8 ms, 1.2 signature checks and 6.8 transactions in the arrival phase, and
+In the [run on 36 machines](surge.md#the-whole-surge-on-36-machines), per mover: 7.8 ms, 1.2 signature checks and 6.8 transactions in the arrival phase, and
 13.4 record operations in the release phase. 98 attempts of a change failed, in a run with faults.
 
 ## Overload

@@ -2,7 +2,7 @@
 
 ## Problem
 
-In the whole surge at 9baeab1, the hold and the release took 66% of the relays' CPU time, and a delivery cost 7 times its floor of 5.2 µs.
+In the [whole surge on 36 machines](surge.md#the-whole-surge-on-36-machines), the hold and the release took 66% of the relays' CPU time, and a delivery cost 7 times its floor of 5.2 µs.
 Later fixes added more. We counted the steps of a release to find those that can go.
 
 ## Method

@@ -71,8 +71,9 @@ was in flight. 1767090 fixed that.
 At eebe105, arrival takes 702 of 1,994 CPU-seconds, the hold 277 and the release 1,013. The 296 small relays take half. The links between
 all pairs of relays cost a fifth of the surge as much as the whole: 117,000 handshakes.
 
-## The whole surge at 9baeab1
+## The whole surge on 36 machines
 
+The build of this run is not in the history; 26255ff9 took over its changes.
 36 machines, 171 core-hours; the round's total is 833. It passed with no exemption: 17,535 deliveries per relay CPU-second and
 462,259 per second. `docs/results/vostok.json` is its unedited report. The run at 7d59be1 had users and relays on the same machines and this one did not,
 so the layout may account for part of the gain; the two runs of a fifth both had separate machines.
@@ -83,7 +84,7 @@ so the layout may account for part of the gain; the two runs of a fifth both had
 | The nine nodes of the three large relays | 1,014 | 350 | 1,573 |
 | 296 small relays | 1,096 | 334 | 2,171 |
 
-| Operations, in millions | 7d59be1 | 9baeab1 |
+| Operations, in millions | 7d59be1 | This run |
 |---|---|---|
 | Context switches | 109.5 | 43.6 |
 | Fsyncs | 2.82 | 1.48 |
