@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,5 +58,40 @@ func TestExpiredHistoryCausesNoEvent(t *testing.T) {
 		if stored, isStored := event.(types.MessageStored); isStored {
 			t.Errorf("event has the text %q", stored.Message.Text)
 		}
+	}
+}
+
+func TestSyncAndSendEraseExpiredTextFromEveryFile(t *testing.T) {
+	t.Parallel()
+	for name, runCommand := range map[string]func(device, contact *testDevice){
+		"sync": func(device, _ *testDevice) { syncDevices(device) },
+		"send": func(device, contact *testDevice) {
+			device.relays.WaitUntil("a send has read the mailbox", func() bool {
+				device.refreshedAt.Store(nil)
+				device.sendText(contact, "later", types.MessageStateSubmitted)
+				return device.refreshedAt.Load() != nil
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const secret = "secret-text"
+			relays, alice, bob := startChat(t, 2)
+			requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+			alice.sendText(bob, secret, types.MessageStateSubmitted)
+			isStored := func() bool {
+				paths, _ := filepath.Glob(filepath.Join(alice.directory, "*"))
+				return slices.ContainsFunc(paths, func(path string) bool {
+					content, _ := os.ReadFile(path)
+					return bytes.Contains(content, []byte(secret))
+				})
+			}
+			if !isStored() {
+				t.Fatal("no file holds the text before its expiry")
+			}
+			relays.Clock().Jump(2 * time.Hour)
+			if runCommand(alice, bob); isStored() {
+				t.Error("a file still holds the expired text")
+			}
+		})
 	}
 }

@@ -303,6 +303,10 @@ func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Co
 	}
 	if isRunning.Load() || hasRead.Load() {
 		c.LogFailure(ctx, "check clock", c.checkExpiryClock(ctx))
+		if !isRunning.Load() {
+			_, err := c.Chat.DeleteExpiredMessages(ctx)
+			c.LogFailure(ctx, "delete expired messages", err)
+		}
 		c.refreshedAt.Store(new(time.Now()))
 	}
 	return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
