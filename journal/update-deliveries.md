@@ -88,3 +88,8 @@ It deferred a forward for 28 minutes and answered `absent` meanwhile, so the sen
 
 A holder that reached no record relay counted as unusable, so the device uploaded to a second relay, and both were due together. Only the advisory claim, which the first could not read,
 and its report separated them. A partition of 30 or 36 s at the release caused a repeat. The second relay is now a standby, which waits 4.5 minutes and queries first.
+
+## A partition between a contact's two relays
+
+It delayed a forward for 39 minutes, and the sender repeated the update after 10. Copying the former mailbox's fetched IDs again while its forwards fail was built and reverted: the schedule
+still failed, and a later copy would let the former relay close the deliveries that it has accepted since. Waiting on that relay's word would let it suppress the update. This stays a limit, and the checker has no exemption for it.
