@@ -21,3 +21,15 @@ between them, each with its reason. Callers use the constants directly: an alias
 for all 18,121 functions of the 16 changed packages. It omits static data, of which only `ledger.lookupBackoff` uses a timer.
 
 **The tightest inequality** is the deferral: the hold, the longest deferral of a standby and one round take 29 minutes and 50 seconds of the 30.
+
+## What the inequalities found
+
+| Suspicion | Result in virtual time |
+|---|---|
+| A locator write backs off by the length of the outage, up to a day | A bug. Two contacts left a dead relay while their record relays were down for 100 minutes. On 4 of 6 seeds they reached each other about 90 minutes after the outage. |
+| After a day of failures, a device retries its upload only hourly | Wrong: `MaxCheckInterval` caps that while a contact is pending. Updates arrived 1 to 13 minutes after outages of 24 to 26 hours. |
+| A ping, a survey and `ForwardDelay` exceed the 20 minutes for sending again | Wrong: `ForwardDelay` does not apply while the former relay is unreachable. Eleven runs took at most 12.5 minutes. |
+
+`MaxLocatorRetryDelay` now bounds the locator's backoff until the record relay counts as dead, after a week. Bounding it only while no copy has the list
+would save requests, but the relay of that copy may die, or the contact may not know it. A record relay that is down costs each running device that has
+a write pending 144 requests a day. The test is `record-relays-return-after-two-moves.txt`.

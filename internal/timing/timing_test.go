@@ -61,6 +61,8 @@ func TestTimersKeepTheReachDeadline(t *testing.T) {
 		{FirstDayRetryDelay + LeaseDuration, ReachDeadline, "a recipient who accepts mail again is retried in time"},
 		{2*MailboxPollInterval + LeaseDuration, ReachDeadline, "a restored mailbox is found in time, also if one query fails"},
 		{2 * MaxCheckInterval, ReachDeadline, "a device notices a dead holder within half of the deadline"},
+		{MaxCheckInterval + Hold/12 + ReleaseAlignment + StandbyDelay + LeaseDuration, ReachDeadline, "a change that no relay could take is uploaded and, after the short hold of a late upload, sent in time"},
+		{MaxLocatorRetryDelay + MaxLookupInterval + LeaseDuration, ReachDeadline, "a contact whose record relays return is published, looked up and reached in time"},
 		{2 * MaxLookupInterval, ReachDeadline, "a lookup leaves half of the deadline to the delivery"},
 	})
 }

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-
-	// During the first day of an outage, retries are at most maxRetryDelay apart.
+	// During the first day of an outage, retries are at most maxRetryDelay apart. Later,
+	// timing.MaxCheckInterval shortens longOutageDelay while a contact is pending.
 	minRetryDelay   = 5 * time.Second
 	maxRetryDelay   = time.Minute
 	longOutage      = 24 * time.Hour

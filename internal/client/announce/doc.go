@@ -75,4 +75,7 @@
 // contact's former relay that is down, because that relay may have stored an update which its
 // drain would repeat. A running device distrusts a receipt only after an outage of 5 minutes,
 // so a restart causes no query and no lookup.
+//
+// After a day of failures, only the checks retry an upload. A failed write of the locator record
+// is retried within 10 minutes, or within a day once its record relay has failed for a week.
 package announce

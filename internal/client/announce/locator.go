@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/locator"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // recordRelayCheck is how often a device renews its locator record, which also
@@ -47,6 +48,9 @@ func PlanLocatorWrites(a *Account, timers Timers, force bool, now time.Time) (ho
 			due = now
 		case due.IsZero():
 			due = known.At.Add(recordRelayCheck)
+		case !known.isDead():
+			// This may be the only record relay on which a contact can find the new list.
+			due = clock.Earliest(due, known.At.Add(timing.MaxLocatorRetryDelay))
 		}
 		if isDue(due, now) {
 			hosts = append(hosts, host)

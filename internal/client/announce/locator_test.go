@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/timing"
 )
 
 func TestOutageMeasuredAcrossClockStepReplacesNoRecordRelay(t *testing.T) {
@@ -75,5 +76,22 @@ func TestNewListHasItsOwnBackoff(t *testing.T) {
 	ApplyLocatorWrite(a, "a.test", state.Version(), errors.New("connection refused"), now)
 	if hosts, next = PlanLocatorWrites(a, Timers{}, false, now); len(hosts) > 0 || next.Sub(now) > maxRetryDelay {
 		t.Errorf("after its first failure it goes to %q and is due after %v, expected a backoff of at most %v", hosts, next.Sub(now), maxRetryDelay)
+	}
+}
+
+func TestLocatorRetryIsBoundedUntilTheRecordRelayIsDead(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	state, err := account.New([]api.Credentials{{Address: "user@own.test", Password: "password"}}, []string{"a.test"}, start)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := &Account{State: state}
+	for outage := time.Duration(0); outage <= recordRelayCheck; outage += time.Hour {
+		now := start.Add(outage)
+		ApplyLocatorWrite(a, "a.test", a.State.Version(), errors.New("connection refused"), now)
+		hosts, _ := PlanLocatorWrites(a, Timers{}, false, now.Add(timing.MaxLocatorRetryDelay))
+		if isDue, expected := slices.Contains(hosts, "a.test"), outage < recordRelayCheck; isDue != expected {
+			t.Fatalf("after an outage of %v, the retry within %v is %t, expected %t", outage, timing.MaxLocatorRetryDelay, isDue, expected)
+		}
 	}
 }
