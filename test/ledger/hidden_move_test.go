@@ -29,8 +29,23 @@ func TestSenderWhoHidesRepeatsNoFetchedChatToTheFormerRelay(t *testing.T) {
 	})
 }
 
+func TestKnownIssueHiddenMoveRepeatsUnconfirmedMail(t *testing.T) {
+	t.Run("chat that outlasts the drain", checkChatAfterAHiddenDrain)
+	t.Run("an update that is fetched after the move", checkUpdateAfterAHiddenMove)
+}
+
+// Only a copy of the fetched index from before the move reaches the new address. A later one would
+// let the former relay close deliveries.
+func checkUpdateAfterAHiddenMove(t *testing.T) {
+	simulate(t, "user alice one\nuser bob two offline\ncontacts alice bob", func(r *run) {
+		r.runSteps("move alice three", "4m", "move bob four no_forward", "10m", "sync bob", "45m")
+		counts := r.getStatus("alice").Contacts
+		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
+	})
+}
+
 // After the drain, only a new ID can show that it is fetched.
-func TestKnownIssueChatThatOutlastsAHiddenDrainIsRepeated(t *testing.T) {
+func checkChatAfterAHiddenDrain(t *testing.T) {
 	simulate(t, "user alice two\nuser bob two offline\ncontacts alice bob", func(r *run) {
 		r.runSteps("send alice bob", "1m", "move alice three no_forward", "40m", "jump 16d", "40m")
 		r.checkSubmissionCount("alice.0", 1)

@@ -2,7 +2,6 @@ package move_test
 
 import (
 	"testing"
-	"time"
 
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/knownissue"
@@ -38,14 +37,4 @@ func TestKnownIssueOnlyHolderStopsWhileAllDevicesAreOff(t *testing.T) {
 func TestKnownIssueUploadAfterTheDeferralCostsASecondSet(t *testing.T) {
 	summary := runWithoutVerdict(t, withStandby+"4m crash alice client.announce.before-upload for=25m\n5m add alice spare\n31m sync alice\n1h sync bob").Summary
 	knownissue.ExpectFailure(t, len(summary.SecondSets) == 0, "the second sets are %v, expected none", summary.SecondSets)
-}
-
-// Only a copy of the fetched index from before the move reaches the new address. A later one would
-// let the former relay close deliveries.
-func TestKnownIssueUpdateThatIsFetchedAfterAHiddenMoveIsRepeated(t *testing.T) {
-	runScriptWithoutVerdict(t, onlineMover+"1m move alice new\n5m move carol spare no_forward\n15m sync carol", func(w *simtest.World) {
-		time.Sleep(time.Hour)
-		counts := getStatus(t, w, "alice").Contacts
-		knownissue.ExpectFailure(t, counts.Redirected == 0, "the contacts are %+v, expected no redirected one", counts)
-	})
 }
