@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/timing"
 )
 
@@ -94,4 +95,22 @@ func TestLocatorRetryIsBoundedUntilTheRecordRelayIsDead(t *testing.T) {
 			t.Fatalf("after an outage of %v, the retry within %v is %t, expected %t", outage, timing.MaxLocatorRetryDelay, isDue, expected)
 		}
 	}
+}
+
+func TestKnownIssueLocatorRetryIsLateAfterAWeekOfFailures(t *testing.T) {
+	start := time.Unix(1_800_000_000, 0)
+	recordRelays := []string{"a.test", "b.test", "c.test"}
+	state, err := account.New([]api.Credentials{{Address: "user@own.test", Password: "password"}}, recordRelays, start)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := &Account{State: state}
+	for outage := time.Duration(0); outage <= recordRelayCheck; outage += time.Hour {
+		for _, host := range a.State.ListLocatorHosts() {
+			ApplyLocatorWrite(a, host, a.State.Version(), errors.New("connection refused"), start.Add(outage))
+		}
+	}
+	lastFailure := start.Add(recordRelayCheck)
+	hosts, next := PlanLocatorWrites(a, Timers{}, false, lastFailure.Add(timing.ReachDeadline))
+	knownissue.ExpectFailure(t, len(hosts) > 0, "the next write is due %v after the last failure, expected at most %v", next.Sub(lastFailure), timing.ReachDeadline)
 }
