@@ -75,7 +75,7 @@ all pairs of relays cost a fifth of the surge as much as the whole: 117,000 hand
 
 The build of this run is not in the history; 26255ff9 took over its changes.
 36 machines, 171 core-hours; the round's total is 833. It passed with no exemption: 17,535 deliveries per relay CPU-second and
-462,259 per second. `docs/results/vostok.json` is its unedited report. The run at 7d59be1 had users and relays on the same machines and this one did not,
+462,259 per second. Its unedited report is in the history, as results/vostok.json of the docs at `e8142287`. The run at 7d59be1 had users and relays on the same machines and this one did not,
 so the layout may account for part of the gain; the two runs of a fifth both had separate machines.
 
 | CPU-seconds in the profiles | Arrival | Hold | Release |
