@@ -47,7 +47,8 @@ func TestAccountRecordIsWrittenWhileTheFirstRelayHangs(t *testing.T) {
 	f.createContactOf(mover, 0)
 	var hangingCount, timeoutCount atomic.Int32
 	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
-		if request.URL.Path != api.PathRecordExchange || request.URL.Hostname() != f.Domain(1) || !isAccountRecordExchange(request, f.Domain(0), f.Domain(1)) {
+		// The new relay's own copy travels with the upload, unless it was drawn as a record relay.
+		if request.URL.Path != api.PathRecordExchange || request.URL.Hostname() != f.Domain(1) || !isAccountRecordExchange(request, f.Domain(0)) {
 			return next.RoundTrip(request)
 		}
 		hangingCount.Add(1)
