@@ -34,6 +34,11 @@ type Change struct {
 // IsMover reports whether the user has at least one change.
 func (p *Population) IsMover(user int) bool { return len(p.ListChanges(user)) > 0 }
 
+// staysOnline reports whether the user is online throughout, or in movers.online_share.
+func (p *Population) staysOnline(user int) bool {
+	return p.source.drawUniform(purposeMoverOnline, user, 0) < p.scenario.Movers.OnlineShare || p.IsOnline(user)
+}
+
 // IsReachable reports whether the user ends the run with an address on a
 // running relay.
 func (p *Population) IsReachable(user int) bool {
@@ -93,7 +98,10 @@ func (p *Population) ListChanges(user int) []Change {
 			}
 			device = p.pickDevice(user, step.Device, device, random)
 			change.Device = device
-			change.At, change.Now, change.StayOnline = arrival+step.At.Duration, step.Now, wave.StayOnline.Duration
+			change.At, change.Now = arrival+step.At.Duration, step.Now
+			if p.staysOnline(user) {
+				change.StayOnline = wave.StayOnline.Duration
+			}
 			changes, relays = append(changes, change), change.Relays
 		}
 	}

@@ -63,11 +63,11 @@ func (p *Population) ListReceivedMessages(user int) []Message {
 // moved can still chat. It is sent from the device of the sender's last change.
 func (p *Population) appendMoverPairMessage(messages []Message, sender, recipient int) []Message {
 	chat := p.scenario.Chat
-	if p.source.drawUniform(purposeMoverPair, sender, recipient) >= chat.MoverPairShare || !p.IsMover(recipient) {
+	if p.source.drawUniform(purposeMoverPair, sender, recipient) >= chat.MoverPairShare || !p.staysOnline(sender) || !p.staysOnline(recipient) {
 		return messages
 	}
 	changes := p.ListChanges(sender)
-	if len(changes) == 0 || !p.canChat(sender, recipient) {
+	if len(changes) == 0 || !p.IsMover(recipient) || !p.canChat(sender, recipient) {
 		return messages
 	}
 	last := changes[len(changes)-1]

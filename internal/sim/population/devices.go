@@ -17,6 +17,12 @@ func (p *Population) GetDeviceCount(user int) int {
 // and false if it never does before the audit.
 func (p *Population) GetReturnTime(user int) (time.Duration, bool) {
 	returns := p.scenario.Returns
+	if !p.staysOnline(user) {
+		if changes := p.ListChanges(user); len(changes) > 0 {
+			returns = p.scenario.Movers.Returns
+			returns.Start.Duration += changes[len(changes)-1].At
+		}
+	}
 	if p.source.drawUniform(purposeReturn, user, 0) >= returns.Share || p.IsOnline(user) || p.IsLate(user) {
 		return 0, false
 	}

@@ -32,6 +32,7 @@ name = "random"
 seed = %d
 relays = { count = %d, first_share = %.1f }
 accounts = { count = %d, online_share = 0.4, address_weights = [3, 2, 1, 1, 1], device_weights = [1, 1, 1] }
+movers = { online_share = 0.5, returns = { share = 0.5, start = "3s", duration = "2s" } }
 hubs = { count = 2, listed_by_share = 0.5 }
 contacts = { mean = %d, sigma = 1.0, community_size = %d, community_share = %.1f, same_relay_share = %.1f, stale_share = 0.1, blocked_share = 0.1 }
 chat = { messages_per_second = 5, duration = "10s", sigma = 1.0, offline_share = 0.3, late_writer_share = 0.5, late_write_at = "20s", mover_pair_share = 0.5, mover_pair_write_at = "9s" }
@@ -212,6 +213,32 @@ func TestFloodHasTheStatedShape(t *testing.T) {
 		if actual := float64(test.count) / float64(test.total); math.Abs(actual/test.expected-1) > test.relativeTolerance {
 			t.Errorf("%s is %v, expected %v", test.name, actual, test.expected)
 		}
+	}
+}
+
+func TestMoversEitherStayOnlineAndChatOrReturnOnce(t *testing.T) {
+	settings := loadScenario(t, "vostok-cascade")
+	p := New(settings)
+	var moverCount, stayingCount, messageCount int
+	for user := 0; user < p.GetUserCount(); user += 97 {
+		changes := p.ListChanges(user)
+		if len(changes) == 0 || p.IsOnline(user) {
+			continue
+		}
+		moverCount++
+		last, messages := changes[len(changes)-1], p.ListSentMessages(user)
+		returnTime, returns := p.GetReturnTime(user)
+		if last.StayOnline > 0 {
+			stayingCount, messageCount = stayingCount+1, messageCount+len(messages)
+			if returns || changes[0].StayOnline == 0 {
+				t.Fatalf("user %d stays online after the last change, but returns is %t and the changes are %+v", user, returns, changes)
+			}
+		} else if !returns || returnTime < last.At+settings.Movers.Returns.Start.Duration || returnTime > settings.GetEnd() || len(messages) > 0 {
+			t.Fatalf("user %d goes offline at %v, returns at %v and sends %d messages", user, last.At, returnTime, len(messages))
+		}
+	}
+	if share := float64(stayingCount) / float64(moverCount); math.Abs(share-settings.Movers.OnlineShare) > 0.02 || messageCount == 0 {
+		t.Errorf("a share of %.3f stays online and sends %d messages, expected a share of %v", share, messageCount, settings.Movers.OnlineShare)
 	}
 }
 

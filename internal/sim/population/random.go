@@ -35,6 +35,7 @@ const (
 	purposeRecordRelay
 	purposeChatFile
 	purposeFormerAddress
+	purposeMoverOnline
 )
 
 // source yields random values that depend only on the seed and the arguments.

@@ -19,6 +19,7 @@
 //	accounts.address_weights   [1]    up to 5 entries
 //	accounts.device_weights    [1]    up to 10 entries
 //	contacts.community_size    1000   or all users if there are fewer
+//	movers.online_share        1
 //	timers.hold                12m
 //	waves.share                1
 //	waves.curve                uniform

@@ -43,6 +43,7 @@ func Parse(data []byte) (*Scenario, error) {
 		TimeScale:     1,
 		SettleTimeout: Duration{30 * time.Minute},
 		Relays:        Relays{ZipfExponent: 1},
+		Movers:        Movers{OnlineShare: 1},
 		Audit:         Audit{ApplyShare: 1},
 		Network:       Network{UsersPerAddress: 100},
 	}

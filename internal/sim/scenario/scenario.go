@@ -24,6 +24,7 @@ type Scenario struct {
 	Contacts Contacts `toml:"contacts"`
 	Hubs     Hubs     `toml:"hubs"`
 	Returns  Returns  `toml:"returns"`
+	Movers   Movers   `toml:"movers"`
 	Timers   Timers   `toml:"timers"`
 	Waves    []Wave   `toml:"waves"`
 	Chat     Chat     `toml:"chat"`
@@ -122,6 +123,16 @@ type Returns struct {
 	Share    float64  `toml:"share"`
 	Start    Duration `toml:"start"`
 	Duration Duration `toml:"duration"`
+}
+
+func (r Returns) getEnd() time.Duration { return r.Start.Duration + r.Duration.Duration }
+
+// Movers describes what offline users do after their changes.
+type Movers struct {
+	// OnlineShare is the share of them to whom Wave.StayOnline and Chat.MoverPairShare apply.
+	OnlineShare float64 `toml:"online_share"`
+	// Returns applies to the others. Its Start counts from the user's last change.
+	Returns Returns `toml:"returns"`
 }
 
 // Timers overrides the client's announcement timers. Zero keeps the default.
@@ -301,13 +312,13 @@ func (w Wave) GetEnd() time.Duration {
 
 // GetEnd returns an upper bound on the time of the last scheduled action.
 func (s *Scenario) GetEnd() time.Duration {
-	end := max(s.Chat.Start.Duration+s.Chat.Duration.Duration, s.Chat.LateWriteAt.Duration, s.Chat.MoverPairWriteAt.Duration,
-		s.Returns.Start.Duration+s.Returns.Duration.Duration)
+	end := max(s.Chat.Start.Duration+s.Chat.Duration.Duration, s.Chat.LateWriteAt.Duration, s.Chat.MoverPairWriteAt.Duration, s.Returns.getEnd())
 	for _, fault := range s.Faults {
 		end = max(end, fault.GetEnd())
 	}
 	for _, wave := range s.Waves {
-		end = max(end, wave.GetEnd()+max(wave.StayOnline.Duration, s.Chat.MoverPairWriteAfter.Duration), wave.StopAt.Duration, wave.NoticeAt.Duration)
+		lastAction := max(wave.StayOnline.Duration, s.Chat.MoverPairWriteAfter.Duration, s.Movers.Returns.getEnd())
+		end = max(end, wave.GetEnd()+lastAction, wave.StopAt.Duration, wave.NoticeAt.Duration)
 	}
 	return end
 }

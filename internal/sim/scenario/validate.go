@@ -85,9 +85,9 @@ func (s *Scenario) validate() error {
 	v.requireShare("hubs.listed_by_share", s.Hubs.ListedByShare)
 	v.require((s.Hubs.Count > 0) == (s.Hubs.ListedByShare > 0), "hubs.count and hubs.listed_by_share must be set together")
 
-	v.requireShare("returns.share", s.Returns.Share)
-	v.requireDuration("returns.start", s.Returns.Start)
-	v.requireDuration("returns.duration", s.Returns.Duration)
+	s.Returns.validate(v, "returns")
+	v.requireShare("movers.online_share", s.Movers.OnlineShare)
+	s.Movers.Returns.validate(v, "movers.returns")
 
 	v.requireDuration("timers.hold", s.Timers.Hold)
 	v.requireDuration("timers.max_hold", s.Timers.MaxHold)
@@ -115,6 +115,12 @@ func (s *Scenario) validate() error {
 		s.validateWave(v, index)
 	}
 	return errors.Join(v.problems...)
+}
+
+func (r Returns) validate(v *validator, key string) {
+	v.requireShare(key+".share", r.Share)
+	v.requireDuration(key+".start", r.Start)
+	v.requireDuration(key+".duration", r.Duration)
 }
 
 func (s *Scenario) validateContacts(v *validator) {
