@@ -61,10 +61,25 @@ func (h *Histogram) ComputeQuantile(fraction float64) float64 {
 	}
 	for _, bucket := range slices.Sorted(maps.Keys(h.Buckets)) {
 		if rank -= h.Buckets[bucket]; rank <= 0 {
-			return min(firstBucketLimit.Seconds()*math.Pow(bucketRatio, float64(bucket)), h.Max.Seconds())
+			return h.computeUpperBound(bucket)
 		}
 	}
 	return math.Inf(1)
+}
+
+// CountWithin returns a lower bound of the number of samples of at most limit.
+func (h *Histogram) CountWithin(limit time.Duration) (total int64) {
+	for bucket, count := range h.Buckets {
+		if h.computeUpperBound(bucket) <= limit.Seconds() {
+			total += count
+		}
+	}
+	return total
+}
+
+// computeUpperBound returns seconds.
+func (h *Histogram) computeUpperBound(bucket int) float64 {
+	return min(firstBucketLimit.Seconds()*math.Pow(bucketRatio, float64(bucket)), h.Max.Seconds())
 }
 
 func addCount[Key comparable](counts map[Key]int64, key Key, count int64) map[Key]int64 {

@@ -120,7 +120,7 @@ func (r *Report) buildMainTables() []table {
 	costs.addRow("stored bytes per delivery", r.StoredBytesPerDelivery)
 	costs.addRow("peak memory of the largest relay", fmt.Sprintf("%d MiB", r.RelayPeakMemoryBytes>>20))
 	return slices.DeleteFunc([]table{
-		r.AutomaticMoves.buildTable(), latencies, costs, r.buildFinishTable(), r.buildLoadTable(), r.buildPhaseTable(slices.Sorted(maps.Keys(r.Operations))),
+		r.AutomaticMoves.buildTable(), r.SuddenDeath.buildTable(), latencies, costs, r.buildFinishTable(), r.buildLoadTable(), r.buildPhaseTable(slices.Sorted(maps.Keys(r.Operations))),
 	}, func(section table) bool { return len(section.Rows) == 0 })
 }
 

@@ -86,6 +86,8 @@ type Report struct {
 	HealthyPeakChatLatency Latency `json:"healthy_peak_chat_latency_seconds"`
 	// MoverChatLatency is between two users who have both left a dead relay, from the send or the later move.
 	MoverChatLatency Latency `json:"mover_chat_latency_seconds"`
+	// SuddenDeath is nil if MoverChatLatency has no sample.
+	SuddenDeath *SuddenDeath `json:"sudden_death,omitempty"`
 	// RecordReads summarizes Timeline.RecordReads.
 	RecordReads timeline.RecordReadSummary `json:"record_reads"`
 
@@ -262,6 +264,7 @@ func (r *Report) setResults(total *check.Summary, reportedShare float64) {
 	r.HealthyChatLatency, r.FaultyChatLatency = summarizeLatency(&total.HealthyChat), summarizeLatency(&total.FaultyChat)
 	r.HealthyPeakChatLatency = summarizeLatency(&total.HealthyPeakChat)
 	r.MoverChatLatency, r.RecordReads = summarizeLatency(&total.MoverChat), r.Timeline.SummarizeRecordReads()
+	r.SuddenDeath = summarizeSuddenDeath(total)
 	r.Passed = r.Err() == nil
 }
 
