@@ -33,3 +33,7 @@ for all 18,121 functions of the 16 changed packages. It omits static data, of wh
 `MaxLocatorRetryDelay` now bounds the locator's backoff until the record relay counts as dead, after a week. Bounding it only while no copy has the list
 would save requests, but the relay of that copy may die, or the contact may not know it. A record relay that is down costs each running device that has
 a write pending 144 requests a day. The test is `record-relays-return-after-two-moves.txt`.
+
+That left a contact up to a day late if all three returned after more than a week. The bound now also holds for a dead record relay, unless the other two of
+each certificate that names it have the list. Bounding it without that condition is simpler, but each relay that dies would then cost 1% of the users of 300
+relays those 144 requests a day for good, and each of their syncs a wait for the dead host. A retry is still slow if both others then die before the weekly renewal shows it.

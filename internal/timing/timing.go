@@ -65,7 +65,7 @@ const (
 	MailboxPollInterval = 10 * time.Minute
 	// MaxCheckInterval bounds the time between a device's checks of its holders while a contact is pending.
 	MaxCheckInterval = 15 * time.Minute
-	// MaxLocatorRetryDelay bounds a device's backoff from a record relay that lacks its locator record, until that relay counts as dead.
+	// MaxLocatorRetryDelay bounds a device's backoff from a record relay that lacks its locator record, unless that relay counts as dead and the others have the record.
 	MaxLocatorRetryDelay = 10 * time.Minute
 	// MaxLookupInterval bounds the time between a device's lookups of an unreached contact during QueueLifetime.
 	MaxLookupInterval = 15 * time.Minute

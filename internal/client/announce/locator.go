@@ -9,6 +9,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/locator"
 	"example.org/vostok/internal/format/release"
@@ -48,7 +49,7 @@ func PlanLocatorWrites(a *Account, timers Timers, force bool, now time.Time) (ho
 			due = now
 		case due.IsZero():
 			due = known.At.Add(recordRelayCheck)
-		case !known.isDead():
+		case !known.isDead() || !known.IsUnsupported && !a.isLocatorRedundantWithout(host):
 			// This may be the only record relay on which a contact can find the new list.
 			due = clock.Earliest(due, known.At.Add(timing.MaxLocatorRetryDelay))
 		}
@@ -59,6 +60,15 @@ func PlanLocatorWrites(a *Account, timers Timers, force bool, now time.Time) (ho
 		}
 	}
 	return hosts, next
+}
+
+// isLocatorRedundantWithout reports whether, of each certificate that names host, most record relays have the current list.
+func (a *Account) isLocatorRedundantWithout(host string) bool {
+	digest := formatLocatorDigest(a.State.Version())
+	return !slices.ContainsFunc(a.State.Changes, func(change account.Change) bool {
+		lacking := slices.DeleteFunc(slices.Clone(change.RecordRelays), func(named string) bool { return a.Progress.Locators[named].Digest == digest })
+		return slices.Contains(lacking, host) && 2*len(lacking) >= len(change.RecordRelays)
+	})
 }
 
 // ApplyLocatorWrite records the answer of host to a write of version. err must

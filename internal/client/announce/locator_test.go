@@ -8,7 +8,6 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/timing"
 )
 
@@ -80,37 +79,41 @@ func TestNewListHasItsOwnBackoff(t *testing.T) {
 	}
 }
 
-func TestLocatorRetryIsBoundedUntilTheRecordRelayIsDead(t *testing.T) {
-	start := time.Unix(1_800_000_000, 0)
-	state, err := account.New([]api.Credentials{{Address: "user@own.test", Password: "password"}}, []string{"a.test"}, start)
-	if err != nil {
-		t.Fatal(err)
+func TestLocatorRetryIsBoundedWhileAContactMayNeedTheRecordRelay(t *testing.T) {
+	start, original := time.Unix(1_800_000_000, 0), []string{"a.test", "b.test", "c.test"}
+	for name, test := range map[string]struct {
+		failing, replacements []string
+		isBoundedAfterAWeek   bool
+	}{
+		"one fails":                 {original[:1], nil, false},
+		"one fails and is replaced": {original[:1], []string{"b.test", "c.test", "d.test"}, false},
+		"two fail":                  {original[:2], nil, true},
+		"all fail":                  {original, nil, true},
+		"all fail and are replaced": {original, []string{"d.test", "e.test", "f.test"}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			state, err := account.New([]api.Credentials{{Address: "user@own.test", Password: "password"}}, original, start)
+			if err == nil && test.replacements != nil {
+				err = state.ReplaceRecordRelays("replacement", account.NewTimestamp(start), test.replacements)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			a := &Account{State: state}
+			for outage := time.Duration(0); outage <= 2*recordRelayCheck; outage += time.Hour {
+				now := start.Add(outage)
+				for _, host := range state.ListLocatorHosts() {
+					var failure error
+					if slices.Contains(test.failing, host) {
+						failure = errors.New("connection refused")
+					}
+					ApplyLocatorWrite(a, host, state.Version(), failure, now)
+				}
+				hosts, _ := PlanLocatorWrites(a, Timers{}, false, now.Add(timing.MaxLocatorRetryDelay))
+				if isDue, expected := slices.Contains(hosts, "a.test"), outage < recordRelayCheck || test.isBoundedAfterAWeek; isDue != expected {
+					t.Fatalf("after an outage of %v, the retry within %v is %t, expected %t", outage, timing.MaxLocatorRetryDelay, isDue, expected)
+				}
+			}
+		})
 	}
-	a := &Account{State: state}
-	for outage := time.Duration(0); outage <= recordRelayCheck; outage += time.Hour {
-		now := start.Add(outage)
-		ApplyLocatorWrite(a, "a.test", a.State.Version(), errors.New("connection refused"), now)
-		hosts, _ := PlanLocatorWrites(a, Timers{}, false, now.Add(timing.MaxLocatorRetryDelay))
-		if isDue, expected := slices.Contains(hosts, "a.test"), outage < recordRelayCheck; isDue != expected {
-			t.Fatalf("after an outage of %v, the retry within %v is %t, expected %t", outage, timing.MaxLocatorRetryDelay, isDue, expected)
-		}
-	}
-}
-
-func TestKnownIssueLocatorRetryIsLateAfterAWeekOfFailures(t *testing.T) {
-	start := time.Unix(1_800_000_000, 0)
-	recordRelays := []string{"a.test", "b.test", "c.test"}
-	state, err := account.New([]api.Credentials{{Address: "user@own.test", Password: "password"}}, recordRelays, start)
-	if err != nil {
-		t.Fatal(err)
-	}
-	a := &Account{State: state}
-	for outage := time.Duration(0); outage <= recordRelayCheck; outage += time.Hour {
-		for _, host := range a.State.ListLocatorHosts() {
-			ApplyLocatorWrite(a, host, a.State.Version(), errors.New("connection refused"), start.Add(outage))
-		}
-	}
-	lastFailure := start.Add(recordRelayCheck)
-	hosts, next := PlanLocatorWrites(a, Timers{}, false, lastFailure.Add(timing.ReachDeadline))
-	knownissue.ExpectFailure(t, len(hosts) > 0, "the next write is due %v after the last failure, expected at most %v", next.Sub(lastFailure), timing.ReachDeadline)
 }
