@@ -43,6 +43,6 @@ and a restored device reads half of them before it answers.
 
 ## A profile directory that is put back
 
-An only device read just its own relay's copy of the account record. If that relay had been down during an addition, a directory from before it never learned of the address. `run` now reads the record
-relays once at its start. `sync` does not, since that would add three requests between relays to every sync of every user. It finds the change when its own relay fails, or with its next change.
+An only device read just its own relay's copy of the account record. If that relay had been down during an addition, a directory from before it never learned of the address. `sync` and the start of `run` now read the record
+relays too, in the same exchange. We first spared `sync` those three requests between relays, but a user who only syncs then never fetched the added address. A move takes no further request.
 `vostok restore` adds a sibling, and so always read all copies.

@@ -6,11 +6,10 @@ import (
 	"time"
 
 	"example.org/vostok/client"
-	"example.org/vostok/internal/knownissue"
 )
 
-// Only the record relays have the addition. Sync reads just the own relay's copy of the account record, while Run reads all.
-func TestKnownIssueSyncOfARestoredProfileMissesAnAddedAddress(t *testing.T) {
+// Only the record relays have the addition, because the own relay was down.
+func TestSyncOfARestoredProfileFindsAnAddedAddress(t *testing.T) {
 	const text = `
 settings final_phase=35m
 relay home
@@ -47,5 +46,7 @@ user bob home offline
 	if countAfterRun != 2 {
 		t.Errorf("the profile has %d addresses after Run, expected 2", countAfterRun)
 	}
-	knownissue.ExpectFailure(t, countAfterSync == 2, "the profile has %d addresses after Sync, expected 2", countAfterSync)
+	if countAfterSync != 2 {
+		t.Errorf("the profile has %d addresses after Sync, expected 2", countAfterSync)
+	}
 }

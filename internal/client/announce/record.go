@@ -144,15 +144,24 @@ func ApplyCopies(a *Account, results []CopyResult, now time.Time) {
 	maps.DeleteFunc(a.Progress.Copies, func(host string, _ Copy) bool { return !slices.Contains(hosts, host) })
 }
 
+// ReadScope selects the copies of the account record that a merge reads although no write is due.
+type ReadScope int
+
+const (
+	// ReadNone selects none.
+	ReadNone ReadScope = iota
+	// ReadOwn is ReadAll, except that the only device of an account leaves out the record relays while
+	// its own relays answer. It suffices before a change, whose write merges their copies.
+	ReadOwn
+	// ReadAll also finds the later changes of a profile directory that was put back, which an own relay may have missed.
+	ReadAll
+)
+
 // PlanAccountMerge returns the copies of the account record that lack the state and
-// are due, and when the next of the others is, or zero. With force it returns the
-// copies to read as well.
-//
-// The only device of an account reads just its own relays' copies while they answer:
-// they have the changes that it saved after the backup that it was restored from.
-func (a *Account) PlanAccountMerge(timers Timers, force bool, now time.Time) (hosts []string, next time.Time) {
+// are due or that scope selects, and when the next of the others is due, or zero.
+func (a *Account) PlanAccountMerge(timers Timers, scope ReadScope, now time.Time) (hosts []string, next time.Time) {
 	digest, ownDomains := a.State.Digest(), listDomains(a.State.ListAddresses())
-	readsAll := a.State.HasSiblings() || slices.ContainsFunc(ownDomains, func(host string) bool {
+	readsAll := scope == ReadAll || a.State.HasSiblings() || slices.ContainsFunc(ownDomains, func(host string) bool {
 		return !a.Progress.Copies[host].Failure.Since.IsZero()
 	})
 	for _, host := range a.ListRecordHosts() {
@@ -160,7 +169,7 @@ func (a *Account) PlanAccountMerge(timers Timers, force bool, now time.Time) (ho
 		if a.NeedsAccountRecord() {
 			writeAt = a.Progress.Copies[host].computeWriteTime(digest, timers.withDefaults(), now)
 		}
-		if isDue(writeAt, now) || force && (readsAll || !writeAt.IsZero() || slices.Contains(ownDomains, host)) {
+		if isDue(writeAt, now) || scope != ReadNone && (readsAll || !writeAt.IsZero() || slices.Contains(ownDomains, host)) {
 			hosts = append(hosts, host)
 		} else {
 			next = clock.Earliest(next, writeAt)

@@ -107,9 +107,6 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 			// A sibling may have written only copies that are not watched, and a restored
 			// profile lacks its own later changes.
 			force := c.hasRestoredRelay.Swap(false) || isFirstPass
-			if isFirstPass {
-				c.LogFailure(ctx, "read account record", c.readOwnLaterChanges(ctx))
-			}
 			isFirstPass = false
 			return c.announceChange(ctx, force)
 		}},

@@ -405,21 +405,7 @@ func (c *Client) readSiblingChanges(ctx context.Context, facts ledger.Facts) err
 	if err != nil || !facts.HasWorkingRoute() {
 		return err
 	}
-	return c.mergeRecordCopies(ctx, a, []string{facts.ListRoutes("")[0].Domain()})
-}
-
-// readOwnLaterChanges merges the copies on the record relays, which an only device otherwise leaves out. A profile
-// directory that was put back lacks its later changes, and so does an own relay that was down during one.
-func (c *Client) readOwnLaterChanges(ctx context.Context) error {
-	a, err := c.Records.ReadAccount()
-	if err != nil || a.State.HasSiblings() {
-		return err
-	}
-	return c.mergeRecordCopies(ctx, a, a.State.ListRecordRelays())
-}
-
-func (c *Client) mergeRecordCopies(ctx context.Context, a *announce.Account, hosts []string) error {
-	results, err := c.Records.NewRecordProxy().MergeCopies(ctx, a, hosts)
+	results, err := c.Records.NewRecordProxy().MergeCopies(ctx, a, []string{facts.ListRoutes("")[0].Domain()})
 	if err != nil {
 		return err
 	}

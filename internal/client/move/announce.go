@@ -104,9 +104,12 @@ func (p *pass) run(ctx context.Context) (next time.Time, err error) {
 	if err := p.completeAccount(ctx); err != nil {
 		return time.Time{}, err
 	}
-	force := p.IsForced && !p.hasSaved
+	scope := announce.ReadNone
+	if p.IsForced && !p.hasSaved {
+		scope = announce.ReadAll
+	}
 	for range maxRestarts {
-		recordNext, err := p.proxy.MergeAccountRecord(ctx, force)
+		recordNext, err := p.proxy.MergeAccountRecord(ctx, scope)
 		if err == nil {
 			err = p.RepairList(ctx)
 		}
@@ -114,8 +117,11 @@ func (p *pass) run(ctx context.Context) (next time.Time, err error) {
 			next, err = p.announceVersion(ctx)
 		}
 		// A relay that has just answered may carry the writes that failed before.
-		if force = p.hasSeenNewerVersion() || p.hasSaved && !p.hasSharedState(); err == nil && (force || len(p.answers) > 0) {
-			recordNext, err = p.Records.NewRecordProxy().MergeAccountRecord(ctx, force)
+		if scope = announce.ReadNone; p.hasSeenNewerVersion() || p.hasSaved && !p.hasSharedState() {
+			scope = announce.ReadOwn
+		}
+		if err == nil && (scope != announce.ReadNone || len(p.answers) > 0) {
+			recordNext, err = p.Records.NewRecordProxy().MergeAccountRecord(ctx, scope)
 		}
 		if err != nil {
 			return time.Time{}, fmt.Errorf("announce relay list: %w", err)
@@ -123,7 +129,7 @@ func (p *pass) run(ctx context.Context) (next time.Time, err error) {
 		if p.account, err = p.Records.ReadAccount(); err != nil {
 			return time.Time{}, err
 		}
-		if force = false; p.evidence != nil && p.evidence.Version != p.account.State.RequiredVersion() {
+		if scope = announce.ReadNone; p.evidence != nil && p.evidence.Version != p.account.State.RequiredVersion() {
 			p.releasesNow = p.releasesNow && !p.evidence.IsConfirmed // The request releases one set.
 			continue
 		}

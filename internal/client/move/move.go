@@ -159,7 +159,7 @@ func (c *Service) MergeAccountRecord(ctx context.Context) error {
 	proxy := c.Records.NewRecordProxy()
 	ctx, cancel := context.WithTimeout(ctx, proxy.GetMergeTimeout())
 	defer cancel()
-	_, err := proxy.MergeAccountRecord(ctx, true)
+	_, err := proxy.MergeAccountRecord(ctx, announce.ReadOwn)
 	return err
 }
 

@@ -130,7 +130,7 @@ func (c *Service) replaceRecordRelays(ctx context.Context, a *announce.Account) 
 	// A replacement that is concurrent with a sibling's move would be announced,
 	// so the siblings' changes are merged first.
 	if a.State.HasSiblings() && isAvailable {
-		if _, err := c.NewRecordProxy().MergeAccountRecord(ctx, true); err != nil {
+		if _, err := c.NewRecordProxy().MergeAccountRecord(ctx, announce.ReadAll); err != nil {
 			return err
 		}
 	}

@@ -17,10 +17,10 @@ import (
 const maxMergeRounds = 4
 
 // MergeAccountRecord writes the state to the copies of the account record that lack
-// it, and merges what they have. With force it also reads the others. It returns when
+// it, and merges what they have. It also reads those of scope. It returns when
 // the next write is due, or zero. A relay's failure is recorded and is no error, nor
 // is the end of ctx.
-func (p *RecordProxy) MergeAccountRecord(ctx context.Context, force bool) (next time.Time, err error) {
+func (p *RecordProxy) MergeAccountRecord(ctx context.Context, scope announce.ReadScope) (next time.Time, err error) {
 	c := p.client
 	var asked []string
 	for range maxMergeRounds {
@@ -29,9 +29,9 @@ func (p *RecordProxy) MergeAccountRecord(ctx context.Context, force bool) (next 
 			return time.Time{}, err
 		}
 		now := c.GetCorrectedTime(a)
-		hosts, next := a.PlanAccountMerge(c.GetTimers(), false, now)
-		if force {
-			forced, _ := a.PlanAccountMerge(c.GetTimers(), true, now)
+		hosts, next := a.PlanAccountMerge(c.GetTimers(), announce.ReadNone, now)
+		if scope != announce.ReadNone {
+			forced, _ := a.PlanAccountMerge(c.GetTimers(), scope, now)
 			hosts = slices.DeleteFunc(forced, func(host string) bool { return slices.Contains(asked, host) && !slices.Contains(hosts, host) })
 		}
 		hosts = slices.DeleteFunc(hosts, func(host string) bool { return host == p.postponedHost })
