@@ -10,7 +10,7 @@
 // A mailbox is a header (header.go), its devices (device.go), runs of entries (entry.go),
 // and a tail of slices that are still in the journal (journal.go). The bytes of slices
 // are in packs (pack.go). Entries keep their delivery IDs, which pass to the fetched index
-// (fetched_index.go), and [Service.FindDeliveries] looks them up.
+// (fetched_index.go), and [Service.FindDeliveries] looks them up (id_index.go).
 //
 // # Accepting mail
 //

@@ -324,11 +324,19 @@ func (current handle) scanRuns(reader store.Reader, firstUID uint32, visit func(
 // scanRuns visits the runs of owner that can have a UID of at least firstUID. The
 // slice is valid only during the call.
 func scanRuns(reader store.Reader, owner address.Address, firstUID uint32, visit func(lastUID uint32, run []Message) (bool, error)) error {
+	return scanSelectedRuns(reader, owner, firstUID, func([]byte) bool { return true }, visit)
+}
+
+// scanSelectedRuns is scanRuns for the runs whose encoded row isSelected accepts.
+func scanSelectedRuns(reader store.Reader, owner address.Address, firstUID uint32, isSelected func(row []byte) bool, visit func(lastUID uint32, run []Message) (bool, error)) error {
 	prefix, run := buildOwnerKey(tableMessages, owner), runBuffers.Get().(*[]Message)
 	defer runBuffers.Put(run)
 	return reader.Scan(prefix.AppendUint32(firstUID), prefix.End(), func(key, value []byte) (_ bool, err error) {
 		if len(key) != len(prefix)+4 {
 			return false, fmt.Errorf("read message row: key has %d bytes, expected %d", len(key), len(prefix)+4)
+		}
+		if !isSelected(value) {
+			return true, nil
 		}
 		lastUID := binary.BigEndian.Uint32(key[len(prefix):])
 		if *run, err = decodeRun((*run)[:0], owner, lastUID, value); err != nil {

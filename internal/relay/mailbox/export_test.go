@@ -1,5 +1,13 @@
 package mailbox
 
+import (
+	"slices"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/store"
+)
+
 // DropIndexedRows ends the grace period for the readers of earlier states.
 func (s *Service) DropIndexedRows() { s.journal.dropIndexed() }
 
@@ -12,4 +20,20 @@ func (s *Service) IsJournalEmpty() bool {
 // MeasureJournal returns the memory that the journal takes.
 func (s *Service) MeasureJournal() int {
 	return s.journal.measure()
+}
+
+// ListUIDsByID returns the UIDs of the messages in which a query finds id, in ascending order.
+func (s *Service) ListUIDsByID(reader store.Reader, owner address.Address, id api.DeliveryID) (uids []uint32, err error) {
+	current, err := s.openHeader(reader, owner)
+	if err != nil {
+		return nil, err
+	}
+	err = s.scanMessagesByID(reader, current, []api.DeliveryID{id}, func(message *Message) (bool, error) {
+		if message.hasDeliveryID(id) {
+			uids = append(uids, message.UID)
+		}
+		return true, nil
+	})
+	slices.Sort(uids)
+	return uids, err
 }

@@ -16,8 +16,10 @@ type journalSlice struct {
 	// previous is the index of the mailbox's preceding slice, plus 1, or 0.
 	previous, uid, update uint32
 	// gapAndTag has the gap's length above the key packet's tag.
-	gapAndTag  uint32
-	deliveryID int64
+	gapAndTag uint32
+	// mailbox is the index in generation.heads. previousInBucket is like previous, for generation.buckets.
+	mailbox, previousInBucket uint32
+	deliveryID                int64
 }
 
 // journalUpdate is the rest of an entry.
@@ -26,7 +28,7 @@ type journalUpdate struct {
 	size, offset, keyPacketsLength, senderLength, keyPacketLength, bits uint32
 }
 
-// tailEntry is an entry in a generation. It does not change once it is committed.
+// tailEntry is an entry in a generation. Apart from previousInBucket, it does not change once it is committed.
 type tailEntry struct {
 	*journalSlice
 	*journalUpdate
@@ -58,11 +60,13 @@ type generation struct {
 	updates keytable.Array[journalUpdate]
 	// heads has, by local part, the index of the mailbox's latest slice, plus 1.
 	heads keytable.Table[uint32]
+	// buckets is a hash table of the slices that have a delivery ID; see id_index.go.
+	buckets []uint32
 }
 
 func (g *generation) measure() int {
-	const rowBytes, sliceBytes, updateBytes, mailboxBytes = 8, 24, 56, 48
-	return len(g.rowEnds)*rowBytes + g.slices.Len()*sliceBytes + g.updates.Len()*updateBytes + g.heads.Len()*mailboxBytes
+	const rowBytes, sliceBytes, updateBytes, mailboxBytes, bucketBytes = 8, 32, 56, 48, 4
+	return len(g.rowEnds)*rowBytes + len(g.buckets)*bucketBytes + g.slices.Len()*sliceBytes + g.updates.Len()*updateBytes + g.heads.Len()*mailboxBytes
 }
 
 func (g *generation) getNextSequence() uint64 { return g.firstSequence + uint64(len(g.rowEnds)) }
@@ -78,7 +82,7 @@ func (g *generation) countSlicesBefore(sequence uint64) uint32 {
 // addRow copies the entries of value. slots is nil, or has an element for each.
 func (g *generation) addRow(value []byte, slots []*journalSlot) error {
 	var codec entryCodec
-	row := store.NewDecoder(value, journalVersion)
+	row, firstSlice := store.NewDecoder(value, journalVersion), uint32(g.slices.Len())
 	for index := range row.ReadCount() {
 		local, n := row.ReadSharedBytes(), codec.readNumbers(row)
 		slot := &journalSlot{}
@@ -99,10 +103,11 @@ func (g *generation) addRow(value []byte, slots []*journalSlot) error {
 		head := g.heads.At(slot.mailbox)
 		*head = 1 + g.slices.Append(journalSlice{
 			previous: *head, uid: uint32(n[fieldUID]), update: uint32(g.updates.Len() - 1), gapAndTag: uint32(n[fieldGapLength]<<tagBitCount | n[fieldKeyPacketTag]),
-			deliveryID: n[fieldDeliveryID],
+			mailbox: slot.mailbox, deliveryID: n[fieldDeliveryID],
 		})
 	}
 	g.rowEnds = append(g.rowEnds, uint32(g.slices.Len()))
+	g.addToBuckets(firstSlice)
 	if err := row.Finish(); err != nil {
 		g.removeLastRow()
 		return fmt.Errorf("read journal row %d: %w", g.getNextSequence(), err)
@@ -123,6 +128,7 @@ func (g *generation) removeLastRow() {
 			*head = g.slices.At(*head - 1).previous
 		}
 	}
+	g.removeFromBuckets(keptCount)
 	g.updates.Truncate(int(g.slices.At(keptCount).update))
 	g.slices.Truncate(int(keptCount))
 }

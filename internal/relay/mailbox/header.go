@@ -212,13 +212,9 @@ func (h *header) recordAccount(holder *account.Account) {
 // the tail. The header may be the row alone.
 func (s *Service) scanMessages(reader store.Reader, current handle, firstUID uint32, visit func(*Message) (more bool, err error)) error {
 	firstUID, more := max(firstUID, current.firstUID), true
-	if firstUID < current.tailUID && current.messageCount > current.tailLength {
+	if current.hasRunsFrom(firstUID) {
 		err := current.scanRuns(reader, firstUID, func(_ uint32, run []Message) (_ bool, err error) {
-			for index := 0; index < len(run) && more && err == nil; index++ {
-				if run[index].UID >= firstUID {
-					more, err = visit(&run[index])
-				}
-			}
+			more, err = visitRun(run, firstUID, visit)
 			return more, err
 		})
 		if err != nil {
@@ -228,14 +224,37 @@ func (s *Service) scanMessages(reader store.Reader, current handle, firstUID uin
 	if !more || current.isComplete && current.tailLength == 0 {
 		return nil
 	}
-	var message Message
 	entries, err := s.journal.listEntries(reader, current.owner, max(firstUID, current.tailUID), nil)
-	for index := 0; index < len(entries) && more && err == nil; index++ {
-		numbers := entries[index].getNumbers()
-		message = numbers.buildMessage(current.owner)
-		more, err = visit(&message)
+	if err == nil {
+		_, err = visitTail(current.owner, entries, visit)
 	}
 	return err
+}
+
+// hasRunsFrom returns false if no run has a UID of at least firstUID.
+func (h *header) hasRunsFrom(firstUID uint32) bool {
+	return firstUID < h.tailUID && h.messageCount > h.tailLength
+}
+
+func visitRun(run []Message, firstUID uint32, visit func(*Message) (more bool, err error)) (more bool, err error) {
+	more = true
+	for index := 0; index < len(run) && more && err == nil; index++ {
+		if run[index].UID >= firstUID {
+			more, err = visit(&run[index])
+		}
+	}
+	return more, err
+}
+
+func visitTail(owner address.Address, entries []tailEntry, visit func(*Message) (more bool, err error)) (more bool, err error) {
+	var message Message
+	more = true
+	for index := 0; index < len(entries) && more && err == nil; index++ {
+		numbers := entries[index].getNumbers()
+		message = numbers.buildMessage(owner)
+		more, err = visit(&message)
+	}
+	return more, err
 }
 
 func (h *header) getIndexBytes() int64 { return int64(h.fetchedIDCount) * api.DeliveryIDSize }

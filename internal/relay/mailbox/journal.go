@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -134,14 +135,29 @@ func (c *journalCache) appendRow(tx *store.Tx, row []byte, slots []*journalSlot)
 // listEntries returns the entries of owner with a UID of at least firstUID, in
 // ascending order. It reuses buffer.
 func (c *journalCache) listEntries(reader store.Reader, owner address.Address, firstUID uint32, buffer []tailEntry) ([]tailEntry, error) {
-	entries := buffer[:0]
+	entries, err := c.collectEntries(reader, buffer[:0], func(source *generation, entries []tailEntry, bounds journalBounds) []tailEntry {
+		return source.collectEntries(entries, owner.Local(), firstUID, bounds)
+	})
+	slices.Reverse(entries)
+	return entries, err
+}
+
+// findEntries returns those entries of listEntries that have one of ids, in no particular order.
+func (c *journalCache) findEntries(reader store.Reader, owner address.Address, firstUID uint32, ids []api.DeliveryID) ([]tailEntry, error) {
+	return c.collectEntries(reader, nil, func(source *generation, entries []tailEntry, bounds journalBounds) []tailEntry {
+		return source.findEntries(entries, owner.Local(), firstUID, bounds, ids)
+	})
+}
+
+// collectEntries passes entries through collect for each generation of reader's journal, newest first.
+func (c *journalCache) collectEntries(reader store.Reader, entries []tailEntry, collect func(*generation, []tailEntry, journalBounds) []tailEntry) ([]tailEntry, error) {
 	bounds, err := c.synchronize(reader)
 	if err != nil || bounds.first == bounds.next {
 		return entries, err
 	}
 	c.mutex.RLock()
 	for _, cached := range slices.Backward(c.generations) {
-		entries = cached.collectEntries(entries, owner.Local(), firstUID, bounds)
+		entries = collect(cached, entries, bounds)
 	}
 	dropped := journalBounds{bounds.first, min(c.bounds.first, bounds.next)}
 	c.mutex.RUnlock()
@@ -150,10 +166,9 @@ func (c *journalCache) listEntries(reader store.Reader, owner address.Address, f
 		if err != nil {
 			return nil, err
 		}
-		entries = old.collectEntries(entries, owner.Local(), firstUID, dropped)
+		entries = collect(old, entries, dropped)
 	}
-	slices.Reverse(entries)
-	return entries, err
+	return entries, nil
 }
 
 // reviveRows returns rows that the cache has dropped. It keeps them briefly, since a

@@ -13,6 +13,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
@@ -45,6 +46,9 @@ type modelCheck struct {
 	packetCount *atomic.Int64
 }
 
+// modelIDCount is small, so that IDs repeat within a mailbox and across mailboxes.
+const modelIDCount = 12
+
 var (
 	ownerGenerator  = rapid.SampledFrom([]address.Address{alice, bob})
 	deviceGenerator = rapid.SampledFrom([]string{"phone", "laptop"})
@@ -59,6 +63,7 @@ func (c modelCheck) drawBatch(t *rapid.T) (batch []envelope.Envelope) {
 			message.Class, message.IsForwarded = envelope.Update, kind >= 15
 			for range message.Recipients {
 				message.KeyPackets = append(message.KeyPackets, fmt.Appendf(nil, "packet %d.", c.packetCount.Add(1)))
+				message.DeliveryIDs = append(message.DeliveryIDs, newID(rapid.IntRange(0, modelIDCount).Draw(t, "ID")))
 			}
 		}
 		batch = append(batch, message)
@@ -223,11 +228,13 @@ func (c modelCheck) checkMailboxes(t *rapid.T, reader store.Reader) {
 	for owner, model := range c.models {
 		var expected, actual []string
 		var byteCount int64
+		uidsByID := map[api.DeliveryID][]uint32{}
 		uids := slices.Sorted(maps.Keys(model.messages))
 		for _, uid := range uids {
 			expected, byteCount = append(expected, fmt.Sprint(uid, model.flags[uid], model.messages[uid])), byteCount+int64(len(model.messages[uid]))
 		}
 		scanErr := c.Mailboxes.Scan(reader, owner, 0, func(message mailbox.Message) (bool, error) {
+			uidsByID[message.DeliveryID] = append(uidsByID[message.DeliveryID], message.UID)
 			stored, err := c.Mailboxes.ReadEnvelope(reader, message)
 			if err == nil && stored.HasBody() {
 				stored.Data, err = c.Mailboxes.ReadMessage(reader, message)
@@ -246,6 +253,11 @@ func (c modelCheck) checkMailboxes(t *rapid.T, reader store.Reader) {
 		requireElements(t, listing.UIDs, laterUIDs...)
 		requireElements(t, []uint32{status.NextUID, listing.NextUID}, model.nextUID, model.nextUID)
 		requireElements(t, []int64{int64(status.MessageCount), status.ChatBytes + status.UpdateBytes}, int64(len(uids)), byteCount)
+		for number := 1; number <= modelIDCount; number++ {
+			foundUIDs, err := c.Mailboxes.ListUIDsByID(reader, owner, newID(number))
+			requireElements(t, []error{err}, nil)
+			requireElements(t, foundUIDs, uidsByID[newID(number)]...)
+		}
 	}
 }
 

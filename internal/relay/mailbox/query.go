@@ -106,7 +106,7 @@ func (s *Service) runLookup(reader store.Reader, l *lookup) error {
 		return err
 	}
 	var ids []api.DeliveryID
-	err = s.scanMessages(reader, current, 0, func(message *Message) (bool, error) {
+	err = s.scanMessagesByID(reader, current, l.listAbsentIDs(), func(message *Message) (bool, error) {
 		ids = message.appendDeliveryIDs(ids[:0])
 		for _, id := range ids {
 			if l.statuses[id] != api.DeliveryAbsent {
@@ -143,4 +143,13 @@ func (l *lookup) matchRow(row fetchedRow, status api.DeliveryStatus) (matchCount
 		}
 	}
 	return matchCount
+}
+
+func (l *lookup) listAbsentIDs() (ids []api.DeliveryID) {
+	for id, status := range l.statuses {
+		if status == api.DeliveryAbsent {
+			ids = append(ids, id)
+		}
+	}
+	return api.SortDeliveryIDs(ids)
 }
