@@ -94,6 +94,7 @@ type Network struct {
 	configureTLS      func(*tls.Config)
 	acceptsSelfSigned bool
 	acceptsPinnedKeys bool
+	isInMemory        bool
 	pins              KeyPins
 	// isExcluded, unless nil, selects the endpoints to which no connection is made.
 	isExcluded func(Endpoint) bool
@@ -115,6 +116,16 @@ func (n *Network) WithDialer(dial DialFunc) *Network {
 	derived.dial = dial
 	return &derived
 }
+
+// WithMemoryDialer is n.WithDialer for a simulation whose hosts all run in this process.
+func WithMemoryDialer(n *Network, dial DialFunc) *Network {
+	derived := n.WithDialer(dial)
+	derived.isInMemory = true
+	return derived
+}
+
+// IsInMemory reports whether n derives from WithMemoryDialer. No other process then uses its hosts' files.
+func IsInMemory(n *Network) bool { return n.isInMemory }
 
 // WithConnectionWrapper returns a copy of n that passes each TCP connection
 // through wrap.

@@ -106,6 +106,11 @@ func (s *State) IsListHiddenFromWriter(recipients []address.Address) bool {
 // HasSiblings reports whether a second device was ever linked.
 func (s *State) HasSiblings() bool { return len(s.Devices) > 1 }
 
+// HasLinkedSiblings reports whether a device other than own is linked now, or has a link file that is not yet imported.
+func (s *State) HasLinkedSiblings(own api.ID) bool {
+	return slices.ContainsFunc(s.ListLinkedDevices(), func(id api.ID) bool { return id != own })
+}
+
 // MarshalCompressed returns the content of the account record: the output of
 // Marshal, compressed with DEFLATE so that MaxChanges changes fit.
 func (s *State) MarshalCompressed() ([]byte, error) {

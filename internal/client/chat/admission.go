@@ -40,15 +40,14 @@ func queueAdmission(tx *store.Tx, added admission) error {
 	return profile.SaveJSONState(tx, admissionStateName, append(queued, added))
 }
 
-// AdmitJoiners answers the queued requests to join a group. If there are any, it first calls
-// readMail, which applies the waiting mail.
-func (c *Service) AdmitJoiners(ctx context.Context, readMail func(context.Context) error) error {
-	if queued, err := profile.Read(c.Profile, listAdmissions); err != nil || len(queued) == 0 {
-		return err
-	}
-	if err := readMail(ctx); err != nil {
-		return err
-	}
+// HasAdmissions reports whether AdmitJoiners has work.
+func HasAdmissions(tx *store.Tx) (bool, error) {
+	queued, err := listAdmissions(tx)
+	return len(queued) > 0, err
+}
+
+// AdmitJoiners answers the queued requests to join a group. The caller first applies the waiting mail.
+func (c *Service) AdmitJoiners(ctx context.Context) error {
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
 		queued, err := listAdmissions(tx)
 		for _, request := range queued {

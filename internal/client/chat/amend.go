@@ -1,7 +1,6 @@
 package chat
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -257,15 +256,17 @@ func forgetGossip(tx *store.Tx, deleted store.Message) error {
 	return tx.PutGroup(state)
 }
 
-// sendAmendment sends an amendment of the message with the given ID to its chat.
-func (c *Service) sendAmendment(ctx context.Context, id int64, kind store.MessageKind, text string) error {
-	return c.sendInChat(ctx, func(tx *store.Tx) (store.Message, error) {
-		row, err := c.buildAmendment(tx, id, kind, text)
-		if err == nil && kind == store.KindEdit {
-			err = c.recordEarlyEdit(tx, id)
-		}
-		return row, err
-	})
+// QueueAmendment saves an amendment of the message with the given ID. text has passed
+// ValidateEdit, is the result of ParseReaction, or is empty for a deletion.
+func (c *Service) QueueAmendment(tx *store.Tx, id int64, kind store.MessageKind, text string) error {
+	row, err := c.buildAmendment(tx, id, kind, text)
+	if err == nil && kind == store.KindEdit {
+		err = c.recordEarlyEdit(tx, id)
+	}
+	if err != nil {
+		return err
+	}
+	return c.queueInChat(tx, &row, nil)
 }
 
 func (c *Service) buildAmendment(tx *store.Tx, id int64, kind store.MessageKind, text string) (store.Message, error) {
@@ -290,42 +291,25 @@ func (c *Service) buildAmendment(tx *store.Tx, id int64, kind store.MessageKind,
 	return row, err
 }
 
-// EditMessage replaces the text of one of the user's messages, for everyone.
-func (c *Service) EditMessage(ctx context.Context, id int64, text string) error {
-	if err := validateText(text, false); err != nil {
+// ValidateEdit checks the new text of a message.
+func ValidateEdit(text string) error { return validateText(text, false) }
+
+// ParseReaction returns the normal form of a reaction. An empty one withdraws the previous.
+func ParseReaction(text string) (string, error) {
+	reaction := normalizeReaction(text)
+	if reaction != truncateText(reaction, maxReactionSize) {
+		return "", profile.NewArgumentError("reaction must be UTF-8 of at most %d bytes", maxReactionSize)
+	}
+	return reaction, nil
+}
+
+// DeleteOnThisDevice erases the message with the given ID, and tells nobody.
+func (c *Service) DeleteOnThisDevice(tx *store.Tx, id int64) error {
+	row, err := c.requireMessage(tx, id)
+	if err != nil {
 		return err
 	}
-	return c.sendAmendment(ctx, id, store.KindEdit, text)
-}
-
-// ReactToMessage sets the user's reaction to a message, usually one emoji. An empty reaction
-// withdraws it.
-func (c *Service) ReactToMessage(ctx context.Context, id int64, reaction string) error {
-	if reaction = normalizeReaction(reaction); reaction != truncateText(reaction, maxReactionSize) {
-		return profile.NewArgumentError("reaction must be UTF-8 of at most %d bytes", maxReactionSize)
-	}
-	return c.sendAmendment(ctx, id, store.KindReaction, reaction)
-}
-
-// DeleteMessage erases a message. One of the user's own is deleted for everyone, if the user
-// can still write to its chat. Any other is deleted on this device only.
-func (c *Service) DeleteMessage(ctx context.Context, id int64) (isForEveryone bool, err error) {
-	message, err := c.GetMessage(id)
-	if err != nil {
-		return false, err
-	}
-	if message.Outgoing {
-		if err := c.sendAmendment(ctx, id, store.KindDeletion, ""); !errors.Is(err, ErrContactBlocked) && !errors.Is(err, ErrNotMember) {
-			return err == nil, err
-		}
-	}
-	return false, c.Store.Update(ctx, func(tx *store.Tx) error {
-		row, err := c.requireMessage(tx, id)
-		if err != nil {
-			return err
-		}
-		return c.deleteLocally(tx, row)
-	})
+	return c.deleteLocally(tx, row)
 }
 
 // deleteShownParts is deleteByReference, and returns the shown rows that it has deleted: the message

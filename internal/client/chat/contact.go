@@ -30,7 +30,7 @@ func (c *Service) DeleteContact(fingerprint profile.Fingerprint) error {
 			return err
 		}
 		deletion := ownDeletion{Device: c.GetDeviceID(), DeletedAt: deletedAt.Truncate(time.Millisecond), Cutoff: c.Clock.Now()}
-		return errors.Join(profile.SaveJSONState(tx, formatDeletionStateName(fingerprint), deletion), c.Contacts.Hooks.QueueContactChanges(tx, fingerprint))
+		return errors.Join(profile.SaveJSONState(tx, formatDeletionStateName(fingerprint), deletion), c.Contacts.QueueContactChanges(tx, fingerprint))
 	})
 }
 

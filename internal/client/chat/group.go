@@ -126,10 +126,12 @@ func (c *Service) FindGroup(query string) (types.Group, error) {
 	return matches[0], nil
 }
 
-// AddGroupMember adds a contact to a group. Like the other changes of a group, it
-// sends a message to the members, in the way that SendDraft does.
-func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
-	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
+// GroupChange edits state at the relay's time now, and returns the message that tells the members.
+type GroupChange func(tx *store.Tx, state *group.Group, now time.Time) (text string, headers map[string]string, err error)
+
+// BuildMemberAddition returns the change that adds a contact.
+func (c *Service) BuildMemberAddition(member profile.Fingerprint) GroupChange {
+	return func(tx *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		if state.HasMember(member) {
 			return "", nil, profile.NewArgumentError("%s is already a member of %q", member, state.Name)
 		}
@@ -137,13 +139,13 @@ func (c *Service) AddGroupMember(ctx context.Context, id string, member profile.
 			return "", nil, err
 		}
 		return "Added " + describeMember(state, member) + ".", group.BuildMemberHeaders(member, false), nil
-	})
+	}
 }
 
-// RemoveGroupMember removes a member, who is told so. With the user's own
+// BuildMemberRemoval returns the change that removes a member, who is told so. With the user's own
 // fingerprint, it leaves the group.
-func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
-	return c.changeGroup(ctx, id, func(tx *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
+func (c *Service) BuildMemberRemoval(member profile.Fingerprint) GroupChange {
+	return func(tx *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		if !state.HasMember(member) {
 			return "", nil, profile.NewArgumentError("%s is not a member of %q", member, state.Name)
 		}
@@ -157,8 +159,8 @@ func (c *Service) RemoveGroupMember(ctx context.Context, id string, member profi
 			return "", nil, err
 		}
 		// The member may hold the invite link.
-		return "Removed " + describeMember(state, member) + ".", headers, c.Records.EndInvitation(tx, id)
-	})
+		return "Removed " + describeMember(state, member) + ".", headers, c.Records.EndInvitation(tx, state.ID)
+	}
 }
 
 // describeMember uses neither the contact's name, which is private to the user, nor
@@ -167,24 +169,20 @@ func describeMember(state *group.Group, member profile.Fingerprint) string {
 	return cmp.Or(state.FindMember(member).Address.String(), member.String())
 }
 
-// RenameGroup sets the name of a group.
-func (c *Service) RenameGroup(ctx context.Context, id, name string) (types.Group, error) {
-	return c.changeGroup(ctx, id, func(_ *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
+// BuildRename returns the change that sets the name.
+func BuildRename(name string) GroupChange {
+	return func(_ *store.Tx, state *group.Group, now time.Time) (string, map[string]string, error) {
 		headers := group.BuildRenameHeaders(state.Name)
 		if state.Rename(profile.NormalizeName(name), now); state.Name == "" {
 			return "", nil, errEmptyGroupName
 		}
 		return fmt.Sprintf("Renamed the group to %q.", state.Name), headers, nil
-	})
+	}
 }
 
-// changeGroup stores a change together with its message, which goes to the
-// members from before and after the change. The relay's clock dates it, and so orders it among concurrent changes.
-func (c *Service) changeGroup(ctx context.Context, id string, change func(*store.Tx, *group.Group, time.Time) (text string, headers map[string]string, err error)) (result types.Group, err error) {
-	now, err := c.fetchRelayTime(ctx)
-	if err != nil {
-		return types.Group{}, err
-	}
+// QueueGroupChange stores change together with its message, which goes to the members from before and
+// after it. now is the result of FetchRelayTime, and orders it among concurrent changes.
+func (c *Service) QueueGroupChange(ctx context.Context, id string, change GroupChange, now time.Time) (result types.Group, err error) {
 	err = c.Store.Update(ctx, func(tx *store.Tx) error {
 		state, err := c.requireMembership(tx, id)
 		if err != nil {
@@ -200,7 +198,6 @@ func (c *Service) changeGroup(ctx context.Context, id string, change func(*store
 	if err != nil {
 		return types.Group{}, err
 	}
-	c.LogFailure(ctx, "submit messages", c.Hooks.SubmitOutgoing(ctx))
 	return result, nil
 }
 

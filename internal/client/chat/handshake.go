@@ -90,7 +90,7 @@ func (c *Service) findRequestedInvitation(tx *store.Tx, received *pgpmime.Receiv
 func (c *Service) applyStep(tx *store.Tx, incoming *IncomingMail) error {
 	received := incoming.Received
 	sender := received.Sender.Fingerprint()
-	if err := c.Contacts.Hooks.QueueContactChanges(tx, sender); err != nil {
+	if err := c.Contacts.QueueContactChanges(tx, sender); err != nil {
 		return err
 	}
 	if isJoinRequest(received.Headers) {

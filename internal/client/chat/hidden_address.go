@@ -1,12 +1,15 @@
 package chat
 
 import (
+	"slices"
+
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/pgpmime"
 )
 
 // A user who has retired their locator hides their addresses from somebody, and only their own devices know
@@ -89,4 +92,27 @@ func (c *Service) introduceUser(tx *store.Tx, row store.Message, newcomers []pro
 		return err
 	}
 	return c.queueMessage(tx, &reaction, nil, state, newcomers...)
+}
+
+// ListKnownAddresses returns the addresses that the sender of message has shown to know.
+func ListKnownAddresses(message *pgpmime.Received) []profile.Address {
+	return slices.Concat(message.To, message.UnprotectedTo)
+}
+
+// HasCurrentRecipient reports whether message names an address in the user's current list.
+func HasCurrentRecipient(tx *store.Tx, message *pgpmime.Received) (bool, error) {
+	mailboxes, err := tx.ListMailboxes()
+	return slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool {
+		return !mailbox.Draining && slices.Contains(ListKnownAddresses(message), mailbox.Address)
+	}), err
+}
+
+// isListHiddenFromSender reports whether message names only addresses from before the
+// locator was retired. Such a message must not make its sender eligible for updates.
+func isListHiddenFromSender(tx *store.Tx, message *pgpmime.Received) (bool, error) {
+	if isCurrent, err := HasCurrentRecipient(tx, message); err != nil || isCurrent {
+		return false, err
+	}
+	a, err := records.LoadAccount(tx)
+	return err == nil && a.State.IsListHiddenFromWriter(ListKnownAddresses(message)), err
 }

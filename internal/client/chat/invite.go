@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -82,50 +81,51 @@ func (c *Service) WithdrawInviteLink(groupID string) error {
 	})
 }
 
-// Join accepts an invite link of Vostok or Delta Chat. The inviter becomes a contact, and the
-// user a member of the link's group, once the inviter's device has answered: Sync or Run
-// completes the exchange.
-func (c *Service) Join(ctx context.Context, text string) (types.Invitation, error) {
+// Join is an invite link of another user, from Vostok or Delta Chat.
+type Join struct {
+	link invitation.Link
+	text string
+}
+
+// ParseJoin checks the invite link text.
+func (c *Service) ParseJoin(text string) (Join, error) {
 	link, err := invitation.Parse(text)
 	if err != nil {
-		return types.Invitation{}, profile.NewArgumentError("%w", err)
+		return Join{}, profile.NewArgumentError("%w", err)
 	}
 	if link.Fingerprint == c.Fingerprint() {
-		return types.Invitation{}, profile.NewArgumentError("the invite link is your own")
+		return Join{}, profile.NewArgumentError("the invite link is your own")
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if ctx, err = c.Hooks.Refresh(ctx); err != nil {
-		return types.Invitation{}, err
-	}
-	err = c.Store.Update(ctx, func(tx *store.Tx) error {
-		isBlocked, err := loadBlockPredicate(tx)
-		if err != nil {
-			return err
-		}
-		contact, isContact, err := tx.GetContact(link.Fingerprint)
-		// The link may be newer than the stored relay list.
-		isCurrent := !slices.ContainsFunc(link.Addresses, func(entry profile.Address) bool {
-			return !slices.Contains(contact.Addresses, entry) && !slices.Contains(contact.FormerAddresses, entry)
-		})
-		switch {
-		case err != nil:
-			return err
-		case isBlocked(contact):
-			return fmt.Errorf("%w: %s", ErrContactBlocked, link.Fingerprint)
-		case isContact && (isCurrent || link.IsLegacy):
-			return c.queueJoinRequest(tx, link)
-		case link.IsLegacy:
-			return profile.NewArgumentError("the invite link is from an old app, which needs unencrypted mail: ask for a new link or a vCard")
-		}
-		return tx.PutHandshake(store.Handshake{Token: link.Token, Recipients: slices.Concat(link.Addresses, contact.Addresses), Link: text})
-	})
+	return Join{link, text}, nil
+}
+
+// Describe returns the inviter and the group.
+func (j Join) Describe() types.Invitation { return describeLink(j.link) }
+
+// QueueJoin saves the first step of the exchange with the inviter: a handshake if their key
+// is unknown or outdated, and otherwise a message.
+func (c *Service) QueueJoin(tx *store.Tx, join Join) error {
+	link := join.link
+	isBlocked, err := loadBlockPredicate(tx)
 	if err != nil {
-		return types.Invitation{}, err
+		return err
 	}
-	_, err = c.SubmitHandshakes(ctx)
-	c.LogFailure(ctx, "submit messages", errors.Join(err, c.Hooks.SubmitOutgoing(ctx)))
-	return describeLink(link), nil
+	contact, isContact, err := tx.GetContact(link.Fingerprint)
+	// The link may be newer than the stored relay list.
+	isCurrent := !slices.ContainsFunc(link.Addresses, func(entry profile.Address) bool {
+		return !slices.Contains(contact.Addresses, entry) && !slices.Contains(contact.FormerAddresses, entry)
+	})
+	switch {
+	case err != nil:
+		return err
+	case isBlocked(contact):
+		return fmt.Errorf("%w: %s", ErrContactBlocked, link.Fingerprint)
+	case isContact && (isCurrent || link.IsLegacy):
+		return c.queueJoinRequest(tx, link)
+	case link.IsLegacy:
+		return profile.NewArgumentError("the invite link is from an old app, which needs unencrypted mail: ask for a new link or a vCard")
+	}
+	return tx.PutHandshake(store.Handshake{Token: link.Token, Recipients: slices.Concat(link.Addresses, contact.Addresses), Link: join.text})
 }
 
 func describeLink(link invitation.Link) types.Invitation {

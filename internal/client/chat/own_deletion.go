@@ -67,5 +67,5 @@ func (c *Service) RepeatContactDeletion(tx *store.Tx, fingerprint profile.Finger
 	if err := c.eraseChat(tx, fingerprint, contact.DeletedAt.Add(time.Millisecond), func(store.Message) bool { return false }); err != nil {
 		return err
 	}
-	return c.Contacts.Hooks.QueueContactChanges(tx, fingerprint)
+	return c.Contacts.QueueContactChanges(tx, fingerprint)
 }

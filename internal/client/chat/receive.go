@@ -48,37 +48,32 @@ func CheckSignature(tx *store.Tx, incoming *IncomingMail) error {
 	return tx.PutUnverifiedMail(store.UnverifiedMail{KeyID: received.GetIssuerKeyID(), ArrivedAt: incoming.ArrivedAt, Raw: incoming.Raw})
 }
 
-// ApplyChat stores the effects of a message with a verified sender.
-func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *IncomingMail) error {
+// ApplyChat stores the effects of a message with a verified sender. If it is a new message from
+// another user, and no handshake, writer is the sender's row from before the message.
+func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *IncomingMail) (writer *store.Contact, err error) {
 	received := incoming.Received
 	sender := received.Sender.Fingerprint()
 	isOwn := sender == c.Fingerprint()
-	if isOwn && received.Headers[HeaderContactSync] != "" {
-		return c.Hooks.ApplyContactSync(tx, incoming)
-	}
-	if isOwn && received.Headers[HeaderAccountSync] != "" {
-		return c.Hooks.ApplyAccountSync(tx, incoming)
-	}
 	for _, gossip := range received.Gossip {
 		if _, err := c.Contacts.MergeCertificate(tx, gossip.Certificate, types.SourceGossip, nil); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	contact, _, err := tx.GetContact(sender)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	isIgnored := false
 	if !isOwn && isJoinRequest(received.Headers) {
 		used, err := c.findRequestedInvitation(tx, received)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		isIgnored = used == nil
 	}
 	isBlocked, err := c.isSenderBlocked(tx, contact, incoming)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var row store.Message
 	if isBlocked {
@@ -87,29 +82,29 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 		row, err = c.storeReceivedMessage(tx, incoming)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if row.ID == 0 {
 		// A replay or a blocked message does not show that its sender is active.
 		_, err := c.Contacts.MergeCertificate(tx, received.Sender, types.SourceChat, nil)
-		return err
+		return nil, err
 	}
 	if isOwn {
 		if row.Kind == store.KindShown {
 			c.EmitOnCommit(tx, types.MessageSynced{Message: NewMessage(row)})
 		}
-		return nil
+		return nil, nil
 	}
 	if err := c.recordSender(tx, incoming, row); err != nil {
-		return err
+		return nil, err
 	}
 	if row.Kind == store.KindShown {
 		c.EmitOnCommit(tx, types.MessageStored{Message: NewMessage(row), Mailbox: mailbox})
 	}
 	if row.Kind == store.KindHandshake {
-		return c.applyStep(tx, incoming)
+		return nil, c.applyStep(tx, incoming)
 	}
-	return c.Hooks.PlanRepair(tx, contact, received)
+	return &contact, nil
 }
 
 // recordSender makes the sender of a new message a contact who was just seen.
@@ -119,7 +114,7 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 	if err != nil {
 		return err
 	}
-	isHidden, err := c.Hooks.IsListHiddenFromSender(tx, received)
+	isHidden, err := isListHiddenFromSender(tx, received)
 	if err != nil {
 		return err
 	}

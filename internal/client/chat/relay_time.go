@@ -5,11 +5,11 @@ import (
 	"time"
 )
 
-// relayTimeTimeout limits fetchRelayTime, in real time.
+// relayTimeTimeout limits FetchRelayTime, in real time.
 const relayTimeTimeout = 2 * time.Second
 
-// fetchRelayTime returns the time by the user's relays, or by the device if none tells it.
-func (c *Service) fetchRelayTime(ctx context.Context) (time.Time, error) {
+// FetchRelayTime returns the time by the user's relays, or by the device if none tells it.
+func (c *Service) FetchRelayTime(ctx context.Context) (time.Time, error) {
 	stored, err := c.Records.ReadAccount()
 	if err != nil {
 		return time.Time{}, err

@@ -48,47 +48,7 @@ func validateText(text string, mayBeEmpty bool) error {
 	return nil
 }
 
-// Send is SendDraft for a text to one contact.
-func (c *Service) Send(ctx context.Context, contact profile.Fingerprint, text string) (types.Message, error) {
-	return c.SendDraft(ctx, types.Draft{Contact: contact, Text: text})
-}
-
-// SendDraft saves a message and tries to submit it. It returns an error only if
-// the message was not saved. If no relay of the user can be reached, the result
-// is in MessageStateQueued, and Sync or Run submits it later.
-//
-// A message is signed, encrypted and addressed when it is submitted, so it goes
-// to the addresses that its recipients have then. If they all fail and the device
-// learns of another, the message is sent there too.
-func (c *Service) SendDraft(ctx context.Context, draft types.Draft) (types.Message, error) {
-	messages, err := c.SendDrafts(ctx, []types.Draft{draft})
-	if err != nil {
-		return types.Message{}, err
-	}
-	return messages[0], nil
-}
-
-// SendDrafts is like SendDraft, but saves all drafts before it submits any. With an error, it
-// returns the messages that it has saved, which stay queued.
-func (c *Service) SendDrafts(ctx context.Context, drafts []types.Draft) (messages []types.Message, err error) {
-	for _, draft := range drafts {
-		message, err := c.QueueDraft(ctx, draft)
-		if err != nil {
-			return messages, err
-		}
-		messages = append(messages, message)
-	}
-	c.LogFailure(ctx, "submit messages", c.Hooks.SubmitOutgoing(ctx))
-	for index, queued := range messages {
-		submitted, err := c.GetMessage(queued.ID)
-		if c.LogFailure(ctx, "read message state", err); err == nil {
-			messages[index] = submitted
-		}
-	}
-	return messages, nil
-}
-
-// QueueDraft is like SendDraft, but leaves the submission to Sync or Run.
+// QueueDraft saves a message. It is signed, encrypted and addressed when it is submitted.
 func (c *Service) QueueDraft(ctx context.Context, draft types.Draft) (message types.Message, err error) {
 	if err := validateDraft(draft); err != nil {
 		return types.Message{}, err
@@ -121,27 +81,6 @@ func (c *Service) deriveMessageID(chat, idempotencyKey string) string {
 	digest := c.Identity.DeriveSecret("message id " + chat + " " + idempotencyKey)
 	// It has the form of a random one.
 	return strings.ToLower(base32.StdEncoding.EncodeToString(digest[:])[:26]) + "@localhost"
-}
-
-// sendInChat reads the waiting mail, saves the row that build returns, and tries to submit it.
-func (c *Service) sendInChat(ctx context.Context, build func(*store.Tx) (store.Message, error)) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ctx, err := c.Hooks.Refresh(ctx)
-	if err != nil {
-		return err
-	}
-	err = c.Store.Update(ctx, func(tx *store.Tx) error {
-		row, err := build(tx)
-		if err != nil {
-			return err
-		}
-		return c.queueInChat(tx, &row, nil)
-	})
-	if err == nil {
-		c.LogFailure(ctx, "submit messages", c.Hooks.SubmitOutgoing(ctx))
-	}
-	return err
 }
 
 // queueInChat is queueMessage after checking that the user may write to the chat.
@@ -198,7 +137,7 @@ func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []pr
 		return err
 	}
 	// Only this device knows that the message follows those deletions, whatever the clocks say.
-	return c.Contacts.Hooks.QueueContactChanges(tx, undeleted...)
+	return c.Contacts.QueueContactChanges(tx, undeleted...)
 }
 
 // queueMessage completes row, which has its chat and its content, and stores it with one

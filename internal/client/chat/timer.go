@@ -195,15 +195,20 @@ func (c *Service) GetTimer(chat types.Chat) (time.Duration, error) {
 	return time.Duration(timer.Seconds) * time.Second, err
 }
 
-// SetTimer makes the later messages of a chat disappear from every member's devices, each
-// duration after that device has stored them. A duration of 0 turns the timer off.
-func (c *Service) SetTimer(ctx context.Context, chat types.Chat, duration time.Duration) error {
+// ValidateTimer checks the arguments of QueueTimerChange.
+func ValidateTimer(chat types.Chat, duration time.Duration) error {
 	if (chat.Contact == "") == (chat.Group == "") {
 		return profile.NewArgumentError("a chat needs either a contact or a group")
 	}
 	if duration < 0 || duration%time.Second != 0 || duration/time.Second > math.MaxUint32 {
 		return profile.NewArgumentError("timer is %v, expected 0 or a whole number of seconds", duration)
 	}
+	return nil
+}
+
+// QueueTimerChange makes the later messages of chat disappear from every member's devices, each
+// duration after that device has stored them. A duration of 0 turns the timer off.
+func (c *Service) QueueTimerChange(tx *store.Tx, chat types.Chat, duration time.Duration) error {
 	row := store.Message{
 		Contact: chat.Contact, Group: chat.Group, Text: fmt.Sprintf("Messages now disappear after %v.", duration),
 		Details: store.MessageDetails{Headers: map[string]string{headerContent: contentTimerChange}},
@@ -211,14 +216,15 @@ func (c *Service) SetTimer(ctx context.Context, chat types.Chat, duration time.D
 	if duration == 0 {
 		row.Text = "Messages no longer disappear."
 	}
-	return c.sendInChat(ctx, func(tx *store.Tx) (store.Message, error) {
-		stored, storedErr := tx.GetTimer(row.GetChat())
-		// No device has dated Delta Chat's last change after the position of its notice.
-		last, _, err := tx.GetLastShownMessage(row.GetChat())
-		timer := replaceTimer(stored, uint32(duration/time.Second), c.Clock.Now(), last.SortAt.Add(time.Millisecond))
-		row.SentAt = clock.Earliest(timer.ChangedAt, c.Clock.Now().Add(orderWindow)).Truncate(time.Millisecond)
-		return row, errors.Join(storedErr, err, tx.PutTimer(row.GetChat(), timer))
-	})
+	stored, storedErr := tx.GetTimer(row.GetChat())
+	// No device has dated Delta Chat's last change after the position of its notice.
+	last, _, err := tx.GetLastShownMessage(row.GetChat())
+	timer := replaceTimer(stored, uint32(duration/time.Second), c.Clock.Now(), last.SortAt.Add(time.Millisecond))
+	row.SentAt = clock.Earliest(timer.ChangedAt, c.Clock.Now().Add(orderWindow)).Truncate(time.Millisecond)
+	if err := errors.Join(storedErr, err, tx.PutTimer(row.GetChat(), timer)); err != nil {
+		return err
+	}
+	return c.queueInChat(tx, &row, nil)
 }
 
 // DeleteExpiredMessages erases the messages that have expired, which no read returns anyway.

@@ -113,7 +113,7 @@ func (c *Service) ImportContacts(reader io.Reader) (types.ImportResult, error) {
 			result.Contacts = append(result.Contacts, newContact(contact))
 			fingerprints = append(fingerprints, contact.Fingerprint)
 		}
-		return c.Hooks.QueueContactChanges(tx, fingerprints...)
+		return c.QueueContactChanges(tx, fingerprints...)
 	})
 	if err != nil {
 		return types.ImportResult{}, err
@@ -228,7 +228,7 @@ func (c *Service) editContact(fingerprint profile.Fingerprint, edit func(*store.
 		if err := errors.Join(tx.PutContact(contact), confirmSighting(tx, fingerprint)); err != nil {
 			return err
 		}
-		return c.Hooks.QueueContactChanges(tx, fingerprint)
+		return c.QueueContactChanges(tx, fingerprint)
 	})
 }
 

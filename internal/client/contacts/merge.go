@@ -96,7 +96,7 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 	}
 	c.EmitOnCommit(tx, types.ContactUpdated{Contact: newContact(contact), PreviousVersion: previous.Version, Source: source})
 	if source == types.SourceLookup {
-		if err := c.Hooks.QueueContactChanges(tx, fingerprint); err != nil {
+		if err := c.QueueContactChanges(tx, fingerprint); err != nil {
 			return contact, err
 		}
 	}

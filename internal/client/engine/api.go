@@ -11,81 +11,19 @@ import (
 	"example.org/vostok/internal/client/store"
 )
 
-// AddGroupMember is the method of package client, which reads before it acts.
-func (c *Client) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ctx, err := c.refresh(ctx, sendRefreshTimeout)
-	if err != nil {
-		return types.Group{}, err
-	}
-	return c.Chat.AddGroupMember(ctx, id, member)
-}
-
-// RemoveGroupMember is the method of package client, which reads before it acts.
-func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ctx, err := c.refresh(ctx, sendRefreshTimeout)
-	if err != nil {
-		return types.Group{}, err
-	}
-	changed, err := c.Chat.RemoveGroupMember(ctx, id, member)
-	c.publishInviteEnd(ctx, id)
-	return changed, err
-}
-
-// RenameGroup is the method of package client, which reads before it acts.
-func (c *Client) RenameGroup(ctx context.Context, id string, name string) (types.Group, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ctx, err := c.refresh(ctx, sendRefreshTimeout)
-	if err != nil {
-		return types.Group{}, err
-	}
-	return c.Chat.RenameGroup(ctx, id, name)
-}
-
-// Send is SendDraft for a text to one contact.
-func (c *Client) Send(ctx context.Context, contact profile.Fingerprint, text string) (types.Message, error) {
-	return c.SendDraft(ctx, types.Draft{Contact: contact, Text: text})
-}
-
-// SendDraft is the method of package client, which reads before it acts.
-func (c *Client) SendDraft(ctx context.Context, draft types.Draft) (types.Message, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ctx, err := c.refresh(ctx, sendRefreshTimeout)
-	if err != nil {
-		return types.Message{}, err
-	}
-	return c.Chat.SendDraft(ctx, draft)
-}
-
-// SendDrafts is the method of package client, which reads before it acts.
-func (c *Client) SendDrafts(ctx context.Context, drafts []types.Draft) ([]types.Message, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ctx, err := c.refresh(ctx, sendRefreshTimeout)
-	if err != nil {
-		return nil, err
-	}
-	return c.Chat.SendDrafts(ctx, drafts)
-}
-
 // Move is the method of package client, which also confirms the drains.
 func (c *Client) Move(ctx context.Context, relay string, options types.MoveOptions) (types.ChangeResult, error) {
-	return c.changeList(ctx, relay, func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveMove(ctx, relay, options) })
+	return c.changeList(ctx, changeOptions{onlyRelay: relay}, func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveMove(ctx, relay, options) })
 }
 
 // AddAddress is the method of package client, which also confirms the drains.
 func (c *Client) AddAddress(ctx context.Context, relay string) (types.ChangeResult, error) {
-	return c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveAddition(ctx, relay) })
+	return c.changeList(ctx, changeOptions{}, func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveAddition(ctx, relay) })
 }
 
 // RemoveAddress is the method of package client, which also confirms the drains.
 func (c *Client) RemoveAddress(ctx context.Context, text string) (types.ChangeResult, error) {
-	return c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveRemoval(ctx, text) })
+	return c.changeList(ctx, changeOptions{}, func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveRemoval(ctx, text) })
 }
 
 // ExportDevice is the method of package client, which reads before it acts.
@@ -104,21 +42,34 @@ func (c *Client) RemoveDevice(ctx context.Context, query string) (types.Device, 
 	return c.Devices.RemoveDevice(ctx, query)
 }
 
+type changeOptions struct {
+	// onlyRelay is the target of a move, which then does not try a second way to the other
+	// relays whose login fails: they may be overloaded by everyone who is leaving.
+	onlyRelay string
+	// hasFetched says that the caller has applied the waiting mail.
+	hasFetched bool
+}
+
 // changeList fetches before save runs, so that the connection to each mailbox also carries
-// the requests of the change. A move to onlyRelay does not try a second way to the other
-// relays whose login fails: they may be overloaded by everyone who is leaving.
-func (c *Client) changeList(ctx context.Context, onlyRelay string, save func(context.Context) (*move.SavedChange, error)) (types.ChangeResult, error) {
+// the requests of the change.
+func (c *Client) changeList(ctx context.Context, options changeOptions, save func(context.Context) (*move.SavedChange, error)) (types.ChangeResult, error) {
 	skipped := &profile.SkipList{}
 	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, skipped))
 	defer cancel()
 	defer c.HTTPTransport.CloseIdleConnections()
-	if err := c.Moves.WaitForAdmission(ctx, onlyRelay); err != nil {
+	refresh := func() error {
+		if options.hasFetched {
+			return nil
+		}
+		return c.refreshNewMailboxes(ctx, refreshForChange, skipped)
+	}
+	if err := c.Moves.WaitForAdmission(ctx, options.onlyRelay); err != nil {
 		return types.ChangeResult{}, err
 	}
-	if _, err := c.refresh(ctx, changeRefreshTimeout); err != nil {
+	if err := refresh(); err != nil {
 		return types.ChangeResult{}, err
 	}
-	if domain, err := address.ParseRelay(onlyRelay); err == nil {
+	if domain, err := address.ParseRelay(options.onlyRelay); err == nil {
 		facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
 		if err != nil {
 			return types.ChangeResult{}, err
@@ -134,7 +85,7 @@ func (c *Client) changeList(ctx context.Context, onlyRelay string, save func(con
 	if err := c.Moves.MergeAccountRecord(ctx); err != nil {
 		return types.ChangeResult{}, err
 	}
-	if _, err := c.refresh(ctx, changeRefreshTimeout); err != nil {
+	if err := refresh(); err != nil {
 		return types.ChangeResult{}, err
 	}
 	saved, err := save(ctx)

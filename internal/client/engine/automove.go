@@ -74,6 +74,8 @@ func (c *Client) decideAutoMoves() ([]automove.Decision, error) {
 // autoMover makes the automatic moves of one call of Sync or Run.
 type autoMover struct {
 	*Client
+	// hasFetched is set by Sync, which has applied the waiting mail.
+	hasFetched bool
 	// retryAt is zero unless the last attempt has failed.
 	retryAt      time.Time
 	failureCount int
@@ -127,7 +129,7 @@ func (m *autoMover) makeDueMoves(ctx context.Context, decisions []automove.Decis
 		return decisions, nil
 	}
 	for _, decision := range due {
-		failure := m.replaceAddress(ctx, decision.Address)
+		failure := m.replaceAddress(ctx, decision.Address, changeOptions{hasFetched: m.hasFetched})
 		if failure == nil || errors.Is(failure, errNotDue) || errors.Is(failure, move.ErrAlreadyReplaced) {
 			// The pause bounds the rate of attempts if the address stays, as on a full disk.
 			m.retryAt = m.Clock.Now().Add(profile.RetryBackoff.Initial)
@@ -156,7 +158,7 @@ func (c *Client) isDue(decision automove.Decision) bool {
 }
 
 // replaceAddress moves if that is still due by the newest account record and the relays' present answers.
-func (c *Client) replaceAddress(ctx context.Context, replaced profile.Address) error {
+func (c *Client) replaceAddress(ctx context.Context, replaced profile.Address, options changeOptions) error {
 	findDue := func() (automove.Decision, error) {
 		decisions, err := c.decideAutoMoves()
 		index := slices.IndexFunc(decisions, func(decision automove.Decision) bool { return decision.Address == replaced })
@@ -167,7 +169,7 @@ func (c *Client) replaceAddress(ctx context.Context, replaced profile.Address) e
 		}
 		return decisions[index], nil
 	}
-	_, err := c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) {
+	_, err := c.changeList(ctx, options, func(ctx context.Context) (*move.SavedChange, error) {
 		decision, err := findDue()
 		if err == nil {
 			// The relay would otherwise add a target of its choice to a list that a sibling has hidden from it.

@@ -108,7 +108,7 @@ func replaceSimultaneously(t *testing.T, devices []*testDevice, targets []string
 		}
 		syncs.Go(func() {
 			defer arrive()
-			_, err := device.changeList(t.Context(), "", func(ctx context.Context) (*move.SavedChange, error) {
+			_, err := device.changeList(t.Context(), changeOptions{}, func(ctx context.Context) (*move.SavedChange, error) {
 				return device.Moves.SaveReplacement(ctx, replaced, targets[index])
 			})
 			if err != nil && !errors.Is(err, move.ErrAlreadyReplaced) {
@@ -323,7 +323,7 @@ func TestRelayThatWithholdsAHiddenMoveCannotMoveASibling(t *testing.T) {
 	requireNoError(t, err)
 	passSpread(relays)
 	phone.API = api.NewClient(staleRecordTransport{phone.Tunnels})
-	if err := phone.replaceAddress(t.Context(), left); !errors.Is(err, errNotDue) {
+	if err := phone.replaceAddress(t.Context(), left, changeOptions{}); !errors.Is(err, errNotDue) {
 		t.Errorf("replaceAddress returned %v, expected errNotDue", err)
 	}
 	phone.requireDomains("relay3.test")
@@ -405,7 +405,7 @@ func TestAutoMoveIsCancelled(t *testing.T) {
 			planned := laptop.requireAutoMoves(types.AutoMoveStatePlanned)[0]
 			requireNoError(t, test.cancel(t, phone))
 			passSpread(relays)
-			if err := laptop.replaceAddress(t.Context(), planned.Address); !errors.Is(err, errNotDue) {
+			if err := laptop.replaceAddress(t.Context(), planned.Address, changeOptions{}); !errors.Is(err, errNotDue) {
 				t.Errorf("replaceAddress returned %v, expected errNotDue", err)
 			}
 			laptop.requireDomains(test.expected)

@@ -19,9 +19,21 @@ func (c *Client) syncChat(ctx context.Context) error {
 	return errors.Join(verifyErr, expiryErr, handshakeErr)
 }
 
+// admitJoiners answers the queued requests to join a group. If there are any, it first calls readChanges,
+// whose result may withdraw their links.
+func (c *Client) admitJoiners(ctx context.Context, readChanges func(context.Context) error) error {
+	if hasWork, err := profile.Read(c.Profile, chat.HasAdmissions); err != nil || !hasWork {
+		return err
+	}
+	if err := readChanges(ctx); err != nil {
+		return err
+	}
+	return c.Chat.AdmitJoiners(ctx)
+}
+
 // submitHandshakes is the step of Run, which reads before it sends.
 func (c *Client) submitHandshakes(ctx context.Context) (time.Time, error) {
-	if err := c.Chat.AdmitJoiners(ctx, c.readBeforeSending); err != nil {
+	if err := c.admitJoiners(ctx, c.readBeforeSending); err != nil {
 		return time.Time{}, err
 	}
 	handshakes, err := profile.Read(c.Profile, (*store.Tx).ListHandshakes)

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -67,24 +66,13 @@ type Client struct {
 func newClient(options types.Options) *Client {
 	c := &Client{Profile: profile.New(options)}
 	c.Records = &records.Service{Profile: c.Profile}
-	c.Contacts = &contacts.Service{Profile: c.Profile}
+	c.Contacts = &contacts.Service{Profile: c.Profile, Records: c.Records}
 	c.Chat = &chat.Service{Profile: c.Profile, Contacts: c.Contacts, Records: c.Records}
-	c.Outgoing = &outgoing.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat}
+	c.Outgoing = &outgoing.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat, Records: c.Records}
 	c.Moves = &move.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing}
 	c.Drains = &drains.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing, Moves: c.Moves}
 	c.Devices = &devices.Service{Profile: c.Profile, Records: c.Records, Moves: c.Moves}
-	c.Lookups = &locate.Service{Profile: c.Profile, Records: c.Records, Contacts: c.Contacts, ListUnreached: c.listUnreached}
+	c.Lookups = &locate.Service{Profile: c.Profile, Records: c.Records, Contacts: c.Contacts}
 	c.Siblings = &siblings.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat, Outgoing: c.Outgoing}
-	c.Contacts.Hooks = contacts.Hooks{
-		QueueContactChanges: c.Outgoing.QueueContactChanges,
-	}
-	c.Chat.Hooks = chat.Hooks{
-		Refresh:                func(ctx context.Context) (context.Context, error) { return c.refresh(ctx, sendRefreshTimeout) },
-		SubmitOutgoing:         c.submitAfterRefresh,
-		IsListHiddenFromSender: move.IsListHiddenFromSender,
-		PlanRepair:             c.Moves.ReopenLateWriter,
-		ApplyAccountSync:       c.Moves.ApplyAccountSync,
-		ApplyContactSync:       c.Siblings.ApplyMail,
-	}
 	return c
 }

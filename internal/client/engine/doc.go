@@ -1,6 +1,11 @@
 // Package engine connects the parts of a device, and runs them once (Sync) or
 // continuously (Run). The public package client is its facade.
 //
+// The engine owns each sequence: fetch, decide, commit, send. The packages below it make one
+// step each and never call back. send.go has the sequence of a message, api.go that of a move,
+// sync.go and reconcile.go those of Sync and Run. A context carries only options of the
+// transport, such as profile.WithSkipList; whether mail has been fetched is an argument.
+//
 // # Fetching
 //
 // Mail stays on the relay until the device has stored it durably. If a message does not fit on

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
@@ -35,7 +36,7 @@ func (c *Client) PublishContactChanges(ctx context.Context) error {
 		}
 	}
 	if a.NeedsAccountRecord() {
-		_, reconcileErr := c.announceChange(ctx, false)
+		_, reconcileErr := c.announceChange(ctx, move.Request{})
 		view, err := c.Moves.GetProgress(ctx, false)
 		if err = cmp.Or(reconcileErr, err); err != nil {
 			return err
@@ -46,7 +47,10 @@ func (c *Client) PublishContactChanges(ctx context.Context) error {
 	if !hasSiblings {
 		return nil
 	}
-	return c.submitAfterRefresh(ctx)
+	if err := c.refresh(ctx, refreshForSend); err != nil {
+		return err
+	}
+	return c.submitQueued(ctx)
 }
 
 // readBeforeExclusion precedes the publication of a block or deletion. A sibling may have uploaded
@@ -57,7 +61,7 @@ func (c *Client) readBeforeExclusion(ctx context.Context) error {
 	}
 	a, err := c.Records.ReadAccount()
 	if err == nil && a.State.RequiredVersion() != 0 {
-		_, err = c.refresh(ctx, changeRefreshTimeout)
+		err = c.refresh(ctx, refreshForChange)
 	}
 	return err
 }
@@ -84,9 +88,9 @@ func (c *Client) fetchAndAdoptBlocks(ctx context.Context) (time.Time, error) {
 func (c *Client) BlockAfterRefresh(ctx context.Context, fingerprint profile.Fingerprint) error {
 	ctx, cancel := context.WithTimeout(ctx, changeRefreshTimeout)
 	defer cancel()
-	hasSiblings, err := profile.Read(c.Profile, c.Outgoing.HasSiblings)
+	hasSiblings, err := profile.Read(c.Profile, c.Records.HasLinkedSiblings)
 	if hasSiblings {
-		_, err = c.refresh(ctx, changeRefreshTimeout)
+		err = c.refresh(ctx, refreshForChange)
 	}
 	c.LogFailure(ctx, "fetch before a block", err)
 	return c.Block(fingerprint)

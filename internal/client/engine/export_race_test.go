@@ -18,7 +18,7 @@ func TestMessageThatIsSentDuringAnExportReachesTheNewDevice(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "link")
 	var sendErr error
 	sendOnce := sync.OnceFunc(func() {
-		_, sendErr = alice.Chat.SendDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "during the export"})
+		_, sendErr = alice.SendDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "during the export"})
 	})
 	// SQLite first opens the link file after the snapshot, and before the reservation.
 	requireNoError(t, machine.InjectSQLiteFaults(filepath.Dir(path), func(machine.SQLiteOperation) bool {

@@ -15,12 +15,42 @@ import (
 	"example.org/vostok/internal/format/pgpmime"
 )
 
-// openOfflineChat returns a chat service on the same profile that neither fetches nor submits.
-func (d *testDevice) openOfflineChat() *chat.Service {
-	service := d.openSameProfile().Chat
-	service.Hooks.Refresh = func(ctx context.Context) (context.Context, error) { return ctx, nil }
-	service.Hooks.SubmitOutgoing = func(context.Context) error { return nil }
-	return service
+// offlineChat has the methods of a Client that queue a message, without their fetch and their submission.
+type offlineChat struct{ client *Client }
+
+// openOfflineChat opens the profile of d a second time.
+func (d *testDevice) openOfflineChat() offlineChat { return offlineChat{d.openSameProfile().Client} }
+
+func (o offlineChat) SendDraft(ctx context.Context, draft types.Draft) (types.Message, error) {
+	return o.client.QueueDraft(ctx, draft)
+}
+
+func (o offlineChat) Send(ctx context.Context, contact profile.Fingerprint, text string) (types.Message, error) {
+	return o.SendDraft(ctx, types.Draft{Contact: contact, Text: text})
+}
+
+func (o offlineChat) EditMessage(ctx context.Context, id int64, text string) error {
+	return o.client.Store.Update(ctx, func(tx *store.Tx) error { return o.client.QueueAmendment(tx, id, store.KindEdit, text) })
+}
+
+func (o offlineChat) ReactToMessage(ctx context.Context, id int64, reaction string) error {
+	return o.client.Store.Update(ctx, func(tx *store.Tx) error { return o.client.QueueAmendment(tx, id, store.KindReaction, reaction) })
+}
+
+func (o offlineChat) SetTimer(ctx context.Context, target types.Chat, duration time.Duration) error {
+	return o.client.Store.Update(ctx, func(tx *store.Tx) error { return o.client.QueueTimerChange(tx, target, duration) })
+}
+
+func (o offlineChat) AddGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
+	return o.client.queueGroupChange(ctx, id, o.client.BuildMemberAddition(member))
+}
+
+func (o offlineChat) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
+	return o.client.queueGroupChange(ctx, id, o.client.BuildMemberRemoval(member))
+}
+
+func (o offlineChat) RenameGroup(ctx context.Context, id, name string) (types.Group, error) {
+	return o.client.queueGroupChange(ctx, id, chat.BuildRename(name))
 }
 
 func (d *testDevice) requireGroup(group types.Group, err error) types.Group {

@@ -3,6 +3,8 @@ package engine
 import (
 	"context"
 	"errors"
+
+	"example.org/vostok/internal/client/move"
 )
 
 var errUnpublishedWithdrawal = errors.New("the link is withdrawn only on this device, because too few of your relays answer; " +
@@ -27,7 +29,7 @@ func (c *Client) WithdrawInviteLink(groupID string) error {
 	if err := c.Chat.WithdrawInviteLink(groupID); err != nil {
 		return err
 	}
-	_, err := c.announceChange(ctx, true)
+	_, err := c.announceChange(ctx, move.Request{IsForced: true})
 	c.LogFailure(context.Background(), "withdraw the link on your other devices", err)
 	a, err := c.Records.ReadAccount()
 	// Without a record relay, a restore ends all links.
@@ -38,13 +40,13 @@ func (c *Client) WithdrawInviteLink(groupID string) error {
 }
 
 // publishInviteEnd writes the account record if this account has ended a link to groupID, so that no
-// restore revives the link. Sync and Run make up for a failure.
+// restore revives the link. It follows a refresh. Sync and Run make up for a failure.
 func (c *Client) publishInviteEnd(ctx context.Context, groupID string) {
 	a, err := c.Records.ReadAccount()
 	if err == nil && a.State.GetInviteEndCount(groupID) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, changeRefreshTimeout)
 		defer cancel()
-		_, err = c.announceChange(ctx, false)
+		_, err = c.announceChange(ctx, move.Request{HasFetched: true})
 	}
 	c.LogFailure(ctx, "record the end of the invite link", err)
 }

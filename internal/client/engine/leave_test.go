@@ -82,7 +82,7 @@ func TestLeavingKeepsTheMoveOfASibling(t *testing.T) {
 			return d.ReplaceAddresses(t.Context(), "", types.MoveOptions{})
 		},
 		"after the relay is picked": func(d *testDevice) (types.ChangeResult, error) {
-			return d.changeList(t.Context(), "", func(ctx context.Context) (*move.SavedChange, error) {
+			return d.changeList(t.Context(), changeOptions{}, func(ctx context.Context) (*move.SavedChange, error) {
 				return d.Moves.LeaveRelays(ctx, []string{"relay1.test"}, "relay2.test", types.MoveOptions{})
 			})
 		},

@@ -136,11 +136,23 @@ func (c *Client) applyContent(tx *store.Tx, mailbox profile.Address, incoming *c
 	if err := chat.CheckSignature(tx, incoming); err != nil || incoming.Err != nil || received.Kind != pgpmime.KindChat {
 		return err
 	}
-	// The sibling ignores the removed member's changes that it had not fetched, and this device may have applied them.
-	if received.Sender.Fingerprint() == c.Fingerprint() && group.GetRemovedMember(received.Headers) != "" {
-		if err := c.Siblings.RequestComparison(tx); err != nil {
-			return err
+	if received.Sender.Fingerprint() == c.Fingerprint() {
+		// The sibling ignores the removed member's changes that it had not fetched, and this device may have applied them.
+		if group.GetRemovedMember(received.Headers) != "" {
+			if err := c.Siblings.RequestComparison(tx); err != nil {
+				return err
+			}
+		}
+		if received.Headers[chat.HeaderContactSync] != "" {
+			return c.Siblings.ApplyMail(tx, incoming)
+		}
+		if received.Headers[chat.HeaderAccountSync] != "" {
+			return c.Moves.ApplyAccountSync(tx, incoming)
 		}
 	}
-	return c.Chat.ApplyChat(tx, mailbox, incoming)
+	writer, err := c.Chat.ApplyChat(tx, mailbox, incoming)
+	if err != nil || writer == nil {
+		return err
+	}
+	return c.Moves.ReopenLateWriter(tx, *writer, received)
 }

@@ -9,45 +9,34 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/fetchedids"
 	"example.org/vostok/internal/client/move"
-	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 )
 
 // reconcileAccount takes every step that is pending for the account record, the
 // announcements, the drains, the locator and the lookups. A relay that fails is
-// no error here: the failure is recorded for GetStatus, and retried.
-func (c *Client) reconcileAccount(ctx context.Context) error {
+// no error here: the failure is recorded for GetStatus, and retried. hasFetched
+// says that the caller has applied the waiting mail.
+func (c *Client) reconcileAccount(ctx context.Context, hasFetched bool) error {
 	err := c.reconcileChange(ctx, func() error {
-		_, err := c.announceChange(ctx, true)
+		_, err := c.announceChange(ctx, move.Request{IsForced: true, HasFetched: hasFetched})
 		return err
 	})
 	lookupErr := c.Lookups.Reconcile(ctx)
 	// The lookups may have found new addresses.
-	_, repeatErr := c.announceChange(ctx, false)
+	_, repeatErr := c.announceChange(ctx, move.Request{HasFetched: hasFetched})
 	return errors.Join(err, c.DropRelayFailure(ctx, "look up contacts", lookupErr), repeatErr)
 }
 
-// listUnreached returns the contacts that the user's update does not reach.
-func (c *Client) listUnreached(context.Context) (map[profile.Fingerprint]int64, error) {
-	unreached, err := profile.Read(c.Profile, move.ListUnreached)
-	causes := make(map[profile.Fingerprint]int64, len(unreached))
-	for contact, since := range unreached {
-		causes[contact] = since.Unix()
-	}
-	return causes, err
-}
-
 // announceChange calls ReconcileAnnouncements, and fetches mail first if that asks for it.
-func (c *Client) announceChange(ctx context.Context, force bool) (time.Time, error) {
-	request := move.Request{IsForced: force, HasFetched: ctx.Value(refreshedKey{}) != nil}
+func (c *Client) announceChange(ctx context.Context, request move.Request) (time.Time, error) {
 	next, err := c.Moves.ReconcileAnnouncements(ctx, request)
 	if !errors.Is(err, move.ErrNeedsFetch) {
 		return next, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if _, err := c.refresh(ctx, changeRefreshTimeout); err != nil {
+	if err := c.refresh(ctx, refreshForChange); err != nil {
 		return time.Time{}, err
 	}
 	request.HasFetched = true
@@ -108,7 +97,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 			// profile lacks its own later changes.
 			force := c.hasRestoredRelay.Swap(false) || isFirstPass
 			isFirstPass = false
-			return c.announceChange(ctx, force)
+			return c.announceChange(ctx, move.Request{IsForced: force})
 		}},
 		{"move automatically", store.TopicOther, (&autoMover{Client: c}).reconcile},
 		{"drain addresses", store.TopicOther, withoutForce(c.Drains.ReconcileDrains)},

@@ -227,7 +227,7 @@ func (c *Client) AddSuggestedAddress(ctx context.Context) (types.ChangeResult, e
 
 // changeAfterSurvey is changeList with a survey of the relays that the newest account record names.
 func (c *Client) changeAfterSurvey(ctx context.Context, save func(context.Context, *relaySurvey) (*move.SavedChange, error)) (types.ChangeResult, error) {
-	return c.changeList(ctx, "", func(ctx context.Context) (*move.SavedChange, error) {
+	return c.changeList(ctx, changeOptions{}, func(ctx context.Context) (*move.SavedChange, error) {
 		if err := c.Devices.CheckDeviceLinked(ctx); err != nil {
 			return nil, err
 		}

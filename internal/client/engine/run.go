@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/network"
 )
 
 // ErrAlreadyRunning means that another call of Run is using the profile.
@@ -41,7 +42,11 @@ func (c *Client) Run(ctx context.Context) error {
 		workers.Go(func() { tasks[index].Run(workerContext) })
 	}
 	followers := make(map[store.Mailbox]*follower)
-	err = c.Store.Watch(ctx, func(topics store.Topics) error {
+	watch := c.Store.Watch
+	if network.IsInMemory(c.Network) {
+		watch = c.Store.WatchLocally
+	}
+	err = watch(ctx, func(topics store.Topics) error {
 		if topics&store.TopicOther != 0 {
 			if err := c.Devices.CheckDeviceLinked(ctx); err != nil {
 				return err

@@ -189,7 +189,7 @@ func (c *Client) adoptSiblingMove(ctx context.Context, status types.Status) bool
 	if !advisesMove || isRunning {
 		return false
 	}
-	if hasSiblings, err := profile.Read(c.Profile, c.Outgoing.HasSiblings); err != nil || !hasSiblings {
+	if hasSiblings, err := profile.Read(c.Profile, c.Records.HasLinkedSiblings); err != nil || !hasSiblings {
 		return false
 	}
 	c.LogFailure(ctx, "read account record", c.Moves.MergeAccountRecord(ctx))

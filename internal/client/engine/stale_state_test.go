@@ -93,9 +93,7 @@ func TestEditRepeatOutranksNoLaterEdit(t *testing.T) {
 
 func TestStaleMessageFromAFastClockRevertsNoTimer(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
-	fast := alice.openWithClockOffset(time.Minute).Chat
-	offline := alice.openOfflineChat().Hooks
-	fast.Hooks.Refresh, fast.Hooks.SubmitOutgoing = offline.Refresh, offline.SubmitOutgoing
+	fast := offlineChat{alice.openWithClockOffset(time.Minute).Client}
 	requireNoError(t, fast.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(alice, bob)
 	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: alice.Fingerprint()}, 0))

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/drains"
 	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
@@ -173,7 +174,7 @@ func countContacts(view announce.View) types.ContactProgress {
 // also returned.
 func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(types.Status)) (types.Status, error) {
 	for force, hasLookedUp := false, false; ; {
-		if _, err := c.announceChange(ctx, force); err != nil {
+		if _, err := c.announceChange(ctx, move.Request{IsForced: force}); err != nil {
 			return types.Status{}, err
 		}
 		checkedAt := c.Clock.Now()
@@ -183,7 +184,7 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(types.Status
 		}
 		if status.State == types.ChangeStateServed && status.Contacts.Pending+status.Contacts.Refused > 0 && !hasLookedUp {
 			// Those contacts may have left their failing relays.
-			if err := c.reconcileAccount(ctx); err != nil {
+			if err := c.reconcileAccount(ctx, false); err != nil {
 				return types.Status{}, err
 			}
 			hasLookedUp = true

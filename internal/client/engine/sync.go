@@ -1,13 +1,11 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/client/announce"
@@ -15,8 +13,6 @@ import (
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
-	"example.org/vostok/internal/hedge"
-	"example.org/vostok/internal/network"
 )
 
 // The durations are in real time, except for slowRelayInterval.
@@ -53,7 +49,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	defer cancel()
 	defer c.HTTPTransport.CloseIdleConnections()
 	pass := c.newFetchPass(&profile.SkipList{SkipsStragglers: true})
-	ctx = context.WithValue(profile.WithSkipList(ctx, pass.skipped), refreshedKey{}, true)
+	ctx = profile.WithSkipList(ctx, pass.skipped)
 	c.LogFailure(ctx, "verify overdue drains", c.Drains.VerifyOverdueDrains(ctx))
 	if err := c.Devices.CheckDeviceLinked(ctx); err != nil {
 		// The other devices may have been removed too, which links this one again.
@@ -65,10 +61,10 @@ func (c *Client) Sync(ctx context.Context) error {
 	if _, err := pass.syncNewMailboxes(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(c.checkExpiryClock(ctx), c.Chat.AdmitJoiners(ctx, c.checkRemoval), c.Outgoing.Review(ctx)); err != nil {
+	if err := errors.Join(c.checkExpiryClock(ctx), c.admitJoiners(ctx, c.checkRemoval), c.Outgoing.Review(ctx)); err != nil {
 		return err
 	}
-	_, moveErr := (&autoMover{Client: c}).reconcile(ctx)
+	_, moveErr := (&autoMover{Client: c, hasFetched: true}).reconcile(ctx)
 	c.LogFailure(ctx, "move automatically", moveErr)
 	var queryErr error
 	if pass.hasReadCurrentMailbox() {
@@ -83,7 +79,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	var submitErr error
 	var submitter sync.WaitGroup
 	submitter.Go(func() { submitErr = c.Outgoing.SubmitOutgoing(ctx) })
-	reconcileErr := c.reconcileAccount(ctx)
+	reconcileErr := c.reconcileAccount(ctx, true)
 	fetchedCount := len(pass.errors)
 	mailboxes, listErr := pass.syncNewMailboxes(ctx)
 	submitter.Wait()
@@ -233,159 +229,6 @@ func (c *Client) selectStragglerTimeout(ctx context.Context, owner profile.Addre
 	})
 }
 
-// refresh applies the mail that waits, so that what follows acts on the newest
-// addresses. It uses the connections of Run that still work, and before a send leaves out the mailboxes that
-// fail while another works. A relay's failure is no error, but the removal of this device is. With the
-// returned context, a further refresh does nothing.
-//
-// The connections stay open until ctx ends, and carry the small requests that follow.
-func (c *Client) refresh(ctx context.Context, timeout time.Duration) (context.Context, error) {
-	if ctx.Value(refreshedKey{}) != nil {
-		return ctx, nil
-	}
-	if last := c.refreshedAt.Load(); last != nil && time.Since(*last) < sendRefreshInterval && timeout == sendRefreshTimeout {
-		return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
-	}
-	if _, err := c.Records.ExpireDrains(ctx); err != nil {
-		return ctx, err
-	}
-	var facts ledger.Facts
-	mailboxes, err := profile.Read(c.Profile, func(tx *store.Tx) (_ []store.Mailbox, err error) {
-		if facts, err = tx.LoadFacts(); err != nil {
-			return nil, err
-		}
-		return tx.ListMailboxes()
-	})
-	if err != nil {
-		return ctx, err
-	}
-	// A change goes on to skip the relays that hang here.
-	pass := c.newFetchPass(cmp.Or(profile.GetSkipList(ctx), &profile.SkipList{}))
-	var workers sync.WaitGroup
-	var isRunning, hasRead atomic.Bool
-	isSend := timeout != changeRefreshTimeout
-	// Run goes on fetching by itself, so it waits only briefly for the rest once it has read a
-	// current mailbox.
-	stragglerCtx, cancelStragglers := context.WithCancel(ctx)
-	stragglerTimer := time.AfterFunc(backgroundRefreshTimeout, cancelStragglers)
-	for _, mailbox := range mailboxes {
-		followed, isFollowed := c.followedMailboxes.Load(mailbox.Address)
-		switch {
-		case mailbox.Closing || !pass.skipped.Visit(mailbox.Address):
-		case isSend && !isFollowed && !facts.IsWorking(mailbox.Address) && facts.HasWorkingRoute():
-			pass.skipped.Add(mailbox.Address.Domain())
-		default:
-			workers.Go(func() {
-				mailboxCtx := ctx
-				if isFollowed || timeout == backgroundRefreshTimeout {
-					mailboxCtx = stragglerCtx
-				}
-				switch {
-				case isFollowed && followed.(*follower).fetchNow(mailboxCtx, timeout),
-					!isFollowed && timeout == backgroundRefreshTimeout && c.waitForFollower(mailboxCtx, mailbox.Address):
-					isRunning.Store(true)
-				case pass.refreshMailbox(mailboxCtx, mailbox, timeout):
-					hasRead.Store(true)
-				default:
-					return
-				}
-				if !mailbox.Draining {
-					stragglerTimer.Reset(failingRelayTimeout)
-				}
-			})
-		}
-	}
-	workers.Wait()
-	stragglerTimer.Stop()
-	// A change merges the whole record by itself, and Run reads it with each connection.
-	if !isRunning.Load() && isSend {
-		c.readAccountRecord(profile.WithSkipList(ctx, pass.skipped))
-	}
-	if isRunning.Load() || hasRead.Load() {
-		c.LogFailure(ctx, "check clock", c.checkExpiryClock(ctx))
-		if !isRunning.Load() {
-			_, err := c.Chat.DeleteExpiredMessages(ctx)
-			c.LogFailure(ctx, "delete expired messages", err)
-		}
-		c.refreshedAt.Store(new(time.Now()))
-	}
-	return context.WithValue(ctx, refreshedKey{}, true), c.Devices.CheckDeviceLinked(ctx)
-}
-
-// waitForFollower reports whether Run has connected to the mailbox of owner and read its backlog,
-// which a second connection would download again.
-func (c *Client) waitForFollower(ctx context.Context, owner profile.Address) bool {
-	ctx, cancel := context.WithTimeout(ctx, backgroundRefreshTimeout)
-	defer cancel()
-	started, isStarted := c.followers.Load(owner)
-	return isStarted && started.(*follower).connectNow(ctx)
-}
-
-// refreshMailbox reports whether it has read mailbox to its end within timeout. The connection
-// then stays open until ctx ends.
-func (p *fetchPass) refreshMailbox(ctx context.Context, mailbox store.Mailbox, timeout time.Duration) bool {
-	c := p.client
-	fetchCtx, cancelFetch := context.WithTimeout(profile.WithSkipList(ctx, p.skipped), timeout)
-	defer cancelFetch()
-	loginCtx, cancelLogin := context.WithTimeout(fetchCtx, refreshLoginTimeout)
-	defer cancelLogin()
-	reader, err := p.openMailbox(loginCtx, mailbox)
-	c.LogFailure(ctx, "record relay state", c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
-	if err != nil {
-		return false
-	}
-	if _, err = c.fetchNewMail(fetchCtx, reader); err != nil {
-		c.LogFailure(fetchCtx, "fetch mail", err)
-		reader.Close()
-		return false
-	}
-	context.AfterFunc(ctx, reader.Close)
-	return true
-}
-
-// readBeforeSending is refresh for work that is queued already. It fails while the device is
-// offline: a submission that began then would succeed, unread, when the network returns.
-func (c *Client) readBeforeSending(ctx context.Context) error {
-	if ctx.Value(refreshedKey{}) != nil {
-		return nil
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	previous := c.refreshedAt.Load()
-	if _, err := c.refresh(ctx, backgroundRefreshTimeout); err != nil || c.refreshedAt.Load() != previous {
-		return err
-	}
-	if err := c.probeSubmission(ctx); err != nil {
-		return err
-	}
-	// Either the network has just returned, or only IMAP fails, which must stop no mail.
-	_, err := c.refresh(ctx, backgroundRefreshTimeout)
-	return err
-}
-
-// probeSubmission fails unless a current relay accepts a connection for submission.
-func (c *Client) probeSubmission(ctx context.Context) error {
-	addresses, err := c.ListAddresses()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, refreshLoginTimeout)
-	defer cancel()
-	_, err = hedge.Do(ctx, failingRelayTimeout, addresses, func(ctx context.Context, route profile.Address) (struct{}, error) {
-		connection, err := c.Network.DialMail(ctx, route.Domain(), network.Submission)
-		if err == nil {
-			_ = connection.Close() // Nothing was written.
-		}
-		return struct{}{}, err
-	})
-	if err != nil {
-		return profile.RelayFailure{Err: err}
-	}
-	return nil
-}
-
-type refreshedKey struct{}
-
 // readAccountRecord is readSiblingChanges within sendRefreshTimeout. It only logs a failure.
 func (c *Client) readAccountRecord(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sendRefreshTimeout)
@@ -424,19 +267,4 @@ func (c *Client) refreshAccount(ctx context.Context) error {
 		return err
 	}
 	return c.Devices.CheckDeviceLinked(ctx)
-}
-
-// submitAfterRefresh submits what a method of the Client has queued.
-func (c *Client) submitAfterRefresh(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	ctx, err := c.refresh(ctx, sendRefreshTimeout)
-	if err != nil {
-		return err
-	}
-	if err := c.Outgoing.SubmitNew(ctx); err != nil {
-		return err
-	}
-	c.LogFailure(ctx, "resend earlier messages", c.resendAfterChanges(ctx))
-	return nil
 }

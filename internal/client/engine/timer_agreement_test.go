@@ -50,9 +50,7 @@ func TestMessageSettlesCrossedTimerChanges(t *testing.T) {
 
 func TestConstantClockOffsetRevivesNoMessage(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	fast := alice.openWithClockOffset(5 * time.Minute).Chat
-	offline := alice.openOfflineChat().Hooks
-	fast.Hooks.Refresh, fast.Hooks.SubmitOutgoing = offline.Refresh, offline.SubmitOutgoing
+	fast := offlineChat{alice.openWithClockOffset(5 * time.Minute).Client}
 	requireNoError(t, fast.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	_, err := fast.Send(t.Context(), bob.Fingerprint(), "1")
 	requireNoError(t, err)

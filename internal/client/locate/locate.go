@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/ledger"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
@@ -34,9 +35,6 @@ type Service struct {
 	*profile.Profile
 	Records  *records.Service
 	Contacts *contacts.Service
-	// ListUnreached returns the contacts that the user's update does not reach, each
-	// with a number that changes with each new failure.
-	ListUnreached func(context.Context) (map[profile.Fingerprint]int64, error)
 }
 
 // Reconcile makes the lookups that are due, without watches. It does not wait for their
@@ -112,12 +110,14 @@ type lookupCauses struct {
 }
 
 func (s *Service) listCauses(ctx context.Context) (causes lookupCauses, lookups ledger.Lookups, err error) {
-	unreached, err := s.ListUnreached(ctx)
+	unreached, err := profile.Read(s.Profile, move.ListUnreached)
 	if err != nil {
 		return causes, nil, err
 	}
 	causes, lookups = lookupCauses{make(map[profile.Fingerprint]int64), make(map[profile.Fingerprint]bool)}, make(ledger.Lookups)
-	maps.Copy(causes.numbers, unreached)
+	for contact, since := range unreached {
+		causes.numbers[contact] = since.Unix()
+	}
 	err = s.Store.View(ctx, func(tx *store.Tx) error {
 		stored, stateErr := profile.LoadJSONState[ledger.Lookups](tx, stateName)
 		maps.Copy(lookups, stored)

@@ -7,6 +7,7 @@ import (
 
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
@@ -85,33 +86,11 @@ func (c *Service) reopen(tx *store.Tx, a *records.StoredAccount, incident releas
 	return c.Records.SaveAccount(tx, a)
 }
 
-// listRecipients returns the addresses that the sender of message has shown to know.
-func listRecipients(message *pgpmime.Received) []profile.Address {
-	return slices.Concat(message.To, message.UnprotectedTo)
-}
-
-func hasCurrentRecipient(tx *store.Tx, message *pgpmime.Received) (bool, error) {
-	mailboxes, err := tx.ListMailboxes()
-	return slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool {
-		return !mailbox.Draining && slices.Contains(listRecipients(message), mailbox.Address)
-	}), err
-}
-
-// IsListHiddenFromSender reports whether message names only addresses from before the
-// locator was retired. Such a message must not make its sender eligible for updates.
-func IsListHiddenFromSender(tx *store.Tx, message *pgpmime.Received) (bool, error) {
-	if isCurrent, err := hasCurrentRecipient(tx, message); err != nil || isCurrent {
-		return false, err
-	}
-	a, err := records.LoadAccount(tx)
-	return err == nil && a.State.IsListHiddenFromWriter(listRecipients(message)), err
-}
-
 // ReopenLateWriter reopens the addresses of a contact who still writes only to removed
 // addresses after a stock relay would have deleted their update, or who has had none when the uploads
 // have expired. That happens once per version. contact is the row from before the message.
 func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message *pgpmime.Received) error {
-	if isCurrent, err := hasCurrentRecipient(tx, message); err != nil || isCurrent {
+	if isCurrent, err := chat.HasCurrentRecipient(tx, message); err != nil || isCurrent {
 		return err
 	}
 	a, err := records.LoadAccount(tx)
@@ -122,7 +101,7 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	if contact.LastSeen.After(expiredAt) {
 		return nil // The contact's earlier message had this effect, or made them a late contact.
 	}
-	isRemoved := func(removed profile.Address) bool { return slices.Contains(listRecipients(message), removed) }
+	isRemoved := func(removed profile.Address) bool { return slices.Contains(chat.ListKnownAddresses(message), removed) }
 	now := c.Records.GetCorrectedTime(&a.Account)
 	if now.Before(expiredAt) || !slices.ContainsFunc(a.State.ListRemovedAddresses(), isRemoved) {
 		return nil
@@ -143,7 +122,7 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	switch {
 	case len(scopes) > 0 && message.Date.Before(expiredAt):
 		return nil
-	case len(scopes) == 0 && a.HaveUploadsExpired(now) && !a.State.IsListHiddenFromWriter(listRecipients(message)):
+	case len(scopes) == 0 && a.HaveUploadsExpired(now) && !a.State.IsListHiddenFromWriter(chat.ListKnownAddresses(message)):
 		// Otherwise the sender would be left out, although their message came during the drain.
 		sender, _, err := tx.GetContact(message.Sender.Fingerprint())
 		if err != nil || sender.LastSeen.IsZero() {

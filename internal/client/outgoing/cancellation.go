@@ -14,7 +14,7 @@ func (r *reviewer) publishCancellation(message store.Message) error {
 	if r.account.State.IsCancelled(message.MessageID) {
 		return nil
 	}
-	hasSiblings, err := r.service.HasSiblings(r.tx)
+	hasSiblings, err := r.service.Records.HasLinkedSiblings(r.tx)
 	if err == nil && hasSiblings && r.isShown(message) {
 		err = r.tx.QueueCancelledMessage(message.ID)
 	}

@@ -134,7 +134,7 @@ func (r *reviewer) decideDeliveries(message store.Message, deliveries []store.De
 
 // needsCopy reports whether the user's other devices must get message.
 func (r *reviewer) needsCopy(message store.Message) bool {
-	return r.service.hasSiblingsIn(r.account.State) && !message.IsDeleted(r.input.Now)
+	return r.account.State.HasLinkedSiblings(r.service.GetDeviceID()) && !message.IsDeleted(r.input.Now)
 }
 
 // reviewDeliveries stores the decisions on deliveries of message, and updates its state. It reports whether one is queued.

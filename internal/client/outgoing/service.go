@@ -7,6 +7,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/records"
 )
 
 // Service is safe for concurrent use.
@@ -14,6 +15,7 @@ type Service struct {
 	*profile.Profile
 	Contacts *contacts.Service
 	Chat     *chat.Service
+	Records  *records.Service
 
 	deferrals deferrals
 }

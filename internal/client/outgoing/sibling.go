@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.org/vostok/client/types"
-	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/fetch"
@@ -89,36 +88,6 @@ func (s SyncedContact) mergeInto(contact *store.Contact, service *contacts.Servi
 	if s.BlockRevision > contact.BlockRevision || (s.BlockRevision == contact.BlockRevision && s.Blocked) {
 		contact.Blocked, contact.BlockRevision = s.Blocked, s.BlockRevision
 	}
-}
-
-// HasSiblings reports whether the user has another device, or a link file that
-// is not yet imported.
-func (c *Service) HasSiblings(tx *store.Tx) (bool, error) {
-	stored, err := records.LoadAccount(tx)
-	if err != nil {
-		return false, err
-	}
-	return c.hasSiblingsIn(stored.State), nil
-}
-
-func (c *Service) hasSiblingsIn(state *account.State) bool {
-	return slices.ContainsFunc(state.ListLinkedDevices(), func(id profile.DeviceID) bool { return id != c.GetDeviceID() })
-}
-
-// QueueContactChanges is called for the changes of contacts that only this device
-// has seen. Changes that came by mail reach every device by themselves.
-func (c *Service) QueueContactChanges(tx *store.Tx, fingerprints ...profile.Fingerprint) error {
-	// A held announcement may have to add or drop these recipients.
-	tx.NotifyWatcher()
-	if hasSiblings, err := c.HasSiblings(tx); err != nil || !hasSiblings {
-		return err
-	}
-	for _, contact := range fingerprints {
-		if err := tx.QueueContactChange(contact); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // submitContactChanges sends the queued contact changes to the user's addresses.
@@ -260,7 +229,7 @@ func (c *Service) IsCopyRequired(tx *store.Tx, owner profile.Address) (bool, err
 	if err != nil || !isStock && !stored.State.IsUnforwarded(owner) {
 		return false, err
 	}
-	return c.HasSiblings(tx)
+	return c.Records.HasLinkedSiblings(tx)
 }
 
 // uploadMailCopies appends the queued copies to the first current mailbox that

@@ -65,15 +65,15 @@ func WithSkipList(ctx context.Context, list *SkipList) context.Context {
 	return context.WithValue(ctx, skipListKey{}, list)
 }
 
-// GetSkipList returns the list of ctx, or nil.
-func GetSkipList(ctx context.Context) *SkipList {
+// getSkipList returns the list of ctx, or nil.
+func getSkipList(ctx context.Context) *SkipList {
 	list, _ := ctx.Value(skipListKey{}).(*SkipList)
 	return list
 }
 
 // IsSkipped reports whether the operation of ctx no longer waits for domain.
 func IsSkipped(ctx context.Context, domain string) bool {
-	isSkipped, _ := GetSkipList(ctx).classify(domain)
+	isSkipped, _ := getSkipList(ctx).classify(domain)
 	return isSkipped
 }
 
@@ -81,7 +81,7 @@ func IsSkipped(ctx context.Context, domain string) bool {
 type skippingTransport struct{ next http.RoundTripper }
 
 func (t skippingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	list, domain := GetSkipList(request.Context()), request.URL.Host
+	list, domain := getSkipList(request.Context()), request.URL.Host
 	switch isSkipped, mayStraggle := list.classify(domain); {
 	case isSkipped:
 		return nil, ErrRelaySkipped

@@ -198,3 +198,9 @@ func ConvertToDeviceTime(a *announce.Account, corrected time.Time) time.Time {
 	}
 	return corrected.Add(-a.Progress.ClockOffset)
 }
+
+// HasLinkedSiblings reports whether the user has another device, or a link file that is not yet imported.
+func (c *Service) HasLinkedSiblings(tx *store.Tx) (bool, error) {
+	stored, err := LoadAccount(tx)
+	return err == nil && stored.State.HasLinkedSiblings(c.GetDeviceID()), err
+}

@@ -84,7 +84,7 @@ func editSchedule(tx *store.Tx, edit func(*schedule)) error {
 // RequestComparison makes a digest due, after a sign that this device or a sibling may
 // have missed mail.
 func (s *Service) RequestComparison(tx *store.Tx) error {
-	if hasSiblings, err := s.Outgoing.HasSiblings(tx); err != nil || !hasSiblings {
+	if hasSiblings, err := s.Outgoing.Records.HasLinkedSiblings(tx); err != nil || !hasSiblings {
 		return err
 	}
 	return ScheduleComparison(tx)
@@ -124,7 +124,7 @@ func (s *Service) ApplyMail(tx *store.Tx, incoming *chat.IncomingMail) error {
 // GetDueTime returns when Reconcile next has work, or zero if the device has no sibling.
 func (s *Service) GetDueTime() (time.Time, error) {
 	return profile.Read(s.Profile, func(tx *store.Tx) (time.Time, error) {
-		if hasSiblings, err := s.Outgoing.HasSiblings(tx); err != nil || !hasSiblings {
+		if hasSiblings, err := s.Outgoing.Records.HasLinkedSiblings(tx); err != nil || !hasSiblings {
 			return time.Time{}, err
 		}
 		_, hasRequest, requestErr := tx.GetNextSiblingRequest()

@@ -5,15 +5,6 @@ import (
 	"sync/atomic"
 )
 
-type localWatchKey struct{}
-
-// WithLocalWatch returns a context with which Watch sees only the transactions of
-// its own Store. It then blocks in no system call, so that time advances in a
-// testing/synctest bubble.
-func WithLocalWatch(ctx context.Context) context.Context {
-	return context.WithValue(ctx, localWatchKey{}, true)
-}
-
 // localWatcher replaces the FIFO within one Store.
 type localWatcher struct {
 	topics  atomic.Uint32
@@ -28,7 +19,14 @@ func (w *localWatcher) notify(topics Topics) {
 	}
 }
 
-func (s *Store) watchLocally(ctx context.Context, onChange func(Topics) error) error {
+// WatchLocally is like Watch, but sees only the transactions of s. It blocks in no system
+// call, so that time advances in a testing/synctest bubble.
+func (s *Store) WatchLocally(ctx context.Context, onChange func(Topics) error) error {
+	unlock, err := s.TryLock(watcherLockName)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	watcher := &localWatcher{wakeups: make(chan struct{}, 1)}
 	s.localWatcher.Store(watcher)
 	defer s.localWatcher.Store(nil)
