@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay"
@@ -16,7 +18,7 @@ func TestOperatorManagesAccountsOfARunningRelay(t *testing.T) {
 	applyAction := func(action relay.AccountAction) relay.AccountInfo {
 		t.Helper()
 		info, err := relay.ManageAccount(t.Context(), directory, relay.AccountRequest{Action: action, Address: "Alice"})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return info
 	}
 	created := applyAction(relay.AccountCreate)
@@ -32,7 +34,7 @@ func TestOperatorManagesAccountsOfARunningRelay(t *testing.T) {
 		{relay.AccountResume, "active", true, 3}, {relay.AccountDelete, "deleted", false, 0},
 	} {
 		applyAction(step.action)
-		requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), alice.Address))
+		require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), alice.Address))
 		_, loginErr := relaytest.FetchMail(t.Context(), relays.Network(), alice)
 		if info := applyAction(relay.AccountShow); info.State != step.expectedState || info.Messages != step.expectedCount || (loginErr == nil) != step.canLogIn {
 			t.Fatalf("after %s the account is %+v and a login returns %v, expected %+v", step.action, info, loginErr, step)

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/drainorder"
@@ -17,7 +19,7 @@ import (
 func postRetirement(t *testing.T, relays *relaytest.Network, login api.Credentials, version uint32) error {
 	t.Helper()
 	signed, err := drainorder.SignRetirement(login, version)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	receipt, err := relays.API().PostDrainOrder(t.Context(), login.Address.Domain(), api.DrainOrder{Signed: signed})
 	if err == nil && (receipt.Position == api.Position{} || !bytes.Equal(receipt.Proof, drainorder.ComputeProof(drainorder.DerivePublicKey(login), signed))) {
 		t.Errorf("the receipt %+v lacks a position or a valid proof", receipt)
@@ -73,7 +75,7 @@ func TestOrderWithoutALoginNeedsTheSignatureOfAnUnrestrictedAccount(t *testing.T
 		t.Errorf("a truncated order returned %v, expected invalid_request", err)
 	}
 	_, err := relays.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountSuspend, Address: owner.Address.String()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if err := postRetirement(t, relays, owner, 1); !api.HasCode(err, api.CodeForbidden) || relays.GetStatus(0).RetiredAddresses != 0 {
 		t.Errorf("the order of a suspended account returned %v, expected forbidden and no retirement", err)
 	}
@@ -84,18 +86,18 @@ func TestNewerListReactivatesAnAddressAfterADiskRollback(t *testing.T) {
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	owner, target, directory, copyDirectory := relays.CreateAccount(0), relays.CreateAccount(1), relays.Config(0).Directory, t.TempDir()
 	_, err := relays.API().PutDrain(t.Context(), owner, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Stop(0)
-	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copyDirectory, os.DirFS(directory))))
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copyDirectory, os.DirFS(directory))))
 	relays.Restart(0)
-	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
+	require.NoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
 	relays.Stop(0)
-	requireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
 	relays.RestartWithoutWitnesses(0)
 	relays.Clock().Jump(31 * day)
 	relays.WaitUntil("the address is retired", func() bool { return relays.GetStatus(0).RetiredAddresses == 1 })
-	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
-	requireNoError(t, relays.SubmitMail(target, relaytest.NewMail(t, target.Address), owner.Address))
+	require.NoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
+	require.NoError(t, relays.SubmitMail(target, relaytest.NewMail(t, target.Address), owner.Address))
 	relays.WaitUntil("the mailbox has the message", func() bool { return len(relays.FetchMail(owner)) == 1 })
 }
 
@@ -122,8 +124,8 @@ func TestDrainAndQueuedOrderOfStoreFormat4Continue(t *testing.T) {
 		former := api.Credentials{Address: address.Address(local + "@relay1.test"), Password: password}
 		current := api.Credentials{Address: address.Address(local + "@relay2.test"), Password: password}
 		relays.WaitUntil("the stored message is forwarded", func() bool { return len(relays.FetchMail(current)) == 1 })
-		requireNoError(t, errors.Join(relays.API().DeleteDrain(t.Context(), former, 4), postRetirement(t, relays, former, 5)))
-		requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), former.Address))
+		require.NoError(t, errors.Join(relays.API().DeleteDrain(t.Context(), former, 4), postRetirement(t, relays, former, 5)))
+		require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), former.Address))
 		relays.WaitUntil("the new message is forwarded", func() bool { return len(relays.FetchMail(current)) == 2 })
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
@@ -27,11 +29,11 @@ import (
 func runIMAPCommand(t *testing.T, relays *relaytest.Network, login api.Credentials, command string) string {
 	t.Helper()
 	connection, err := relays.Network().DialTLS(t.Context(), relays.Domain(0), network.IMAP)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	fmt.Fprintf(connection, "a LOGIN %s %s\r\nb %s\r\nc LOGOUT\r\n", login.Address, login.Password, command)
 	output, err := io.ReadAll(connection)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(output)
 }
 
@@ -50,7 +52,7 @@ func TestChatReachesTheConfiguredNotifier(t *testing.T) {
 	}
 	relays.Stop(0)
 	relays.Restart(0)
-	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), recipient.Address))
+	require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), recipient.Address))
 	if call := <-tokens; call != "POST /notify openpgp:AAAA" {
 		t.Errorf("the notifier got %q", call)
 	}
@@ -67,9 +69,9 @@ func TestLocalNetworkHasNoDefaultNotifier(t *testing.T) {
 func TestTURNAndIrohSettings(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "secret"), []byte("secret\n"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "secret"), []byte("secret\n"), 0o600))
 	issuer, err := net.Listen("unix", filepath.Join(directory, "turn"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer issuer.Close()
 	go func() {
 		if connection, err := issuer.Accept(); err == nil {
@@ -98,12 +100,12 @@ func TestTURNAndIrohSettings(t *testing.T) {
 	expectMetadata(`irohrelay "https://relay1.test" \S+/maxsmtprecipients "1000" \S+/turn "turn.test:3478:1900000000:cGFzcw=="`)
 
 	connection, err := relays.Network().DialTLS(t.Context(), relays.Domain(0), network.HTTPS)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	fmt.Fprint(connection, "GET /relay HTTP/1.1\r\nHost: relay1.test\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n")
 	reader := bufio.NewReader(connection)
 	response, err := http.ReadResponse(reader, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	fmt.Fprint(connection, "ping")
 	if echo, err := reader.Peek(4); string(echo) != "ping" {
@@ -122,10 +124,10 @@ func postSignUpLink(t *testing.T, relays *relaytest.Network, link string) (login
 	client := http.Client{Transport: relays.Network().NewHTTPTransport()}
 	defer client.CloseIdleConnections()
 	response, err := client.Post(strings.TrimPrefix(link, "dcaccount:"), "", nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	var fields map[string]string
-	requireNoError(t, json.NewDecoder(response.Body).Decode(&fields))
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&fields))
 	if (response.StatusCode == http.StatusOK) != (fields["reason"] == "") {
 		t.Fatalf("response has the status %s and the fields %v", response.Status, fields)
 	}
@@ -146,11 +148,11 @@ func TestSignUpModesAndInvitations(t *testing.T) {
 	}
 	setMode := func(mode admission.SignUpMode) {
 		_, err := relays.Server(0).SetSignUp(t.Context(), relay.SignUpSettings{Mode: mode})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	invite := func(request relay.InvitationRequest) string {
 		invitation, err := relays.Server(0).Invite(t.Context(), request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return invitation.Link
 	}
 	existing := expectSignUp(publicLink, "")
@@ -184,9 +186,9 @@ func TestAPIRequestsThroughIMAP(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	login := relays.CreateAccount(0)
-	requireNoError(t, relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address))
+	require.NoError(t, relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address))
 	body, err := json.Marshal(relays.GetLastCursor(login))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	output := runIMAPCommand(t, relays, login, fmt.Sprintf("XVOSTOK API PUT %sdevice-1 {%d+}\r\n%s", api.PathDevices, len(body), body))
 	if !strings.Contains(output, "* XVOSTOK API 204 {0}\r\n") || len(relays.FetchMail(login)) != 0 {
 		t.Errorf("the acknowledgement got %q, expected status 204 and an empty mailbox", output)

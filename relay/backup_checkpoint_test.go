@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -28,14 +30,14 @@ func TestBackupKeepsItsCheckpointOnTheFileSystemOfTheStore(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	relays.Stop(0)
 	directory, mounted := relays.Config(0).Directory, filepath.Join(t.TempDir(), "mounted")
-	requireNoError(t, os.Rename(filepath.Join(directory, "store"), mounted))
-	requireNoError(t, os.Symlink(mounted, filepath.Join(directory, "store")))
+	require.NoError(t, os.Rename(filepath.Join(directory, "store"), mounted))
+	require.NoError(t, os.Symlink(mounted, filepath.Join(directory, "store")))
 	output := &globWriter{pattern: filepath.Join(mounted, "*", "store")}
 	_, err := relay.Backup(t.Context(), directory, output)
-	if requireNoError(t, err); len(output.matches) != 1 {
+	if require.NoError(t, err); len(output.matches) != 1 {
 		t.Fatalf("the store's directory held the checkpoints %v, expected one", output.matches)
 	}
-	requireNoError(t, os.MkdirAll(output.matches[0], 0o700)) // A crash leaves it.
+	require.NoError(t, os.MkdirAll(output.matches[0], 0o700)) // A crash leaves it.
 	relays.Restart(0)
 	relays.Stop(0)
 	if remaining, err := filepath.Glob(output.pattern); err != nil || len(remaining) > 0 {

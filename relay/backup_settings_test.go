@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -22,12 +24,12 @@ func installStore(t *testing.T, relays *relaytest.Network, archivePath string) (
 func installStoreAt(t *testing.T, relays *relaytest.Network, index int, archivePath string) (storeDirectory string) {
 	t.Helper()
 	archive, err := zip.OpenReader(archivePath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer archive.Close() //nolint:errcheck // Nothing was written.
 	relays.Stop(index)
 	storeDirectory = filepath.Join(relays.Config(index).Directory, "store")
-	requireNoError(t, os.RemoveAll(storeDirectory))
-	requireNoError(t, os.CopyFS(storeDirectory, archive))
+	require.NoError(t, os.RemoveAll(storeDirectory))
+	require.NoError(t, os.CopyFS(storeDirectory, archive))
 	return storeDirectory
 }
 
@@ -42,13 +44,13 @@ func TestBackupSucceedsOnlyIfTheRestoredRelayStarts(t *testing.T) {
 	} {
 		path := filepath.Join(config.Directory, edit.name)
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(edit.oldText), []byte(edit.newText)), 0o600))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(edit.oldText), []byte(edit.newText)), 0o600))
 		_, err = relay.Backup(t.Context(), config.Directory, io.Discard)
-		requireErrorText(t, err, edit.expectedError)
-		requireNoError(t, os.WriteFile(path, content, 0o600))
+		require.ErrorContains(t, err, edit.expectedError)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
 	}
-	requireNoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.KeyFile), []byte("unusable"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.KeyFile), []byte("unusable"), 0o600))
 	backUpRelay(t, relays)()
 	relays.CreateAccount(0)
 }
@@ -59,13 +61,13 @@ func TestCommandsThatOnlyReadConvertNoStore(t *testing.T) {
 	storeDirectory := installStore(t, relays, "testdata/mailboxes-format2.zip")
 	restore := backUpRelay(t, relays)
 	_, err := relay.Minimize(t.Context(), relays.Config(0).Directory, t.TempDir(), relay.MinimizeOptions{})
-	requireErrorText(t, err, "no shutdown notice")
+	require.ErrorContains(t, err, "no shutdown notice")
 	database, err := store.Open(storeDirectory, store.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !database.GetDisk().HasPreviousFormat() {
 		t.Error("the store was converted")
 	}
-	requireNoError(t, database.Close())
+	require.NoError(t, database.Close())
 	restore()
 	waitForAccountState(t, relays, "mover@relay1.test", "draining")
 }
@@ -77,9 +79,9 @@ func TestBackupFindsAKeyOutsideTheDirectory(t *testing.T) {
 	const keyFile = "../outside.key"
 	path := filepath.Join(config.Directory, relay.ConfigFileName)
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(config.DKIM.KeyFile), []byte(keyFile)), 0o600))
-	requireNoError(t, os.Rename(filepath.Join(config.Directory, config.DKIM.KeyFile), filepath.Join(config.Directory, keyFile)))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(config.DKIM.KeyFile), []byte(keyFile)), 0o600))
+	require.NoError(t, os.Rename(filepath.Join(config.Directory, config.DKIM.KeyFile), filepath.Join(config.Directory, keyFile)))
 	_, err = relay.Backup(t.Context(), config.Directory, io.Discard)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

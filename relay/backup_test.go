@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/format/cert/certtest"
@@ -22,7 +23,7 @@ func TestRestoredRelayHasAllMailFromBeforeOnlineBackup(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	directory, alice := relays.Config(0).Directory, relays.CreateAccount(0)
 	for range 40 {
-		requireNoError(t, relays.SubmitMail(alice, relaytest.NewMail(t, alice.Address), alice.Address))
+		require.NoError(t, relays.SubmitMail(alice, relaytest.NewMail(t, alice.Address), alice.Address))
 	}
 	oldValidity := relays.GetLastCursor(alice).UIDValidity
 	var writers errgroup.Group
@@ -32,16 +33,16 @@ func TestRestoredRelayHasAllMailFromBeforeOnlineBackup(t *testing.T) {
 	}
 	var archive bytes.Buffer
 	_, err := relay.Backup(t.Context(), directory, &archive)
-	requireNoError(t, err)
-	requireNoError(t, writers.Wait())
+	require.NoError(t, err)
+	require.NoError(t, writers.Wait())
 	original := relays.FetchMail(alice)
 
 	_, err = relay.Restore(t.Context(), directory, bytes.NewReader(archive.Bytes()))
-	requireErrorText(t, err, "is not empty")
+	require.ErrorContains(t, err, "is not empty")
 	relays.Stop(0)
-	requireNoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.RemoveAll(directory))
 	summary, err := relay.Restore(t.Context(), directory, &archive)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Restart(0)
 	if restored := relays.FetchMail(alice); summary.Messages < 40 || !slices.EqualFunc(restored, original[:summary.Messages], bytes.Equal) {
 		t.Fatalf("the summary counts %d messages and the mailbox has %d, expected the same prefix of at least 40", summary.Messages, len(restored))
@@ -58,17 +59,17 @@ func TestUpdateWaitsForAnAccountThatTheBackupLacks(t *testing.T) {
 			directory, mover := relays.Config(0).Directory, relays.CreateAccount(moverRelay)
 			var archive bytes.Buffer
 			_, err := relay.Backup(t.Context(), directory, &archive)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			contact := relays.CreateAccount(0)
 			relays.Stop(0)
-			requireNoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.RemoveAll(directory))
 			_, err = relay.Restore(t.Context(), directory, &archive)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			relays.Restart(0)
 
 			upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion, 0, contact.Address)
 			_, err = relays.API().PutUpload(t.Context(), mover, upload)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			isDeferred := func() bool {
 				list, err := relays.API().ListUploads(t.Context(), mover, false)
 				return err == nil && len(list.Uploads[0].Held) == 1 && len(list.Uploads[0].Exceptions) == 1 && !list.Uploads[0].Exceptions[0].Refused
@@ -92,10 +93,10 @@ func TestDamagedOfflineBackupRestoresNothing(t *testing.T) {
 	relays.Stop(0)
 	var archive bytes.Buffer
 	_, err := relay.Backup(t.Context(), relays.Config(0).Directory, &archive)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	directory := filepath.Join(t.TempDir(), "restored")
 	_, err = relay.Restore(t.Context(), directory, bytes.NewReader(bytes.Replace(archive.Bytes(), []byte("PRIVATE"), []byte("private"), 1)))
-	requireErrorText(t, err, "does not match its checksum")
+	require.ErrorContains(t, err, "does not match its checksum")
 	summary, err := relay.Restore(t.Context(), directory, &archive) // requires that directory is empty again
 	if err != nil || summary.Accounts != 1 || summary.Domain != relays.Domain(0) {
 		t.Fatalf("Restore returned %+v and %v, expected one account", summary, err)
@@ -128,9 +129,9 @@ func TestFullDiskDefersMailUntilThereIsRoom(t *testing.T) {
 	alice, bob := relays.CreateAccount(0), relays.CreateAccount(1)
 	isFull.Store(true)
 	relays.Restart(1) // It forgets its last figure for the free space.
-	requireErrorText(t, signUp(t.Context(), relays, "newcomer@relay2.test"), "no capacity for a new account")
-	requireErrorText(t, relays.SubmitMail(bob, relaytest.NewMail(t, bob.Address), bob.Address), "451")
-	requireNoError(t, relays.SubmitMail(alice, relaytest.NewMail(t, alice.Address), bob.Address))
+	require.ErrorContains(t, signUp(t.Context(), relays, "newcomer@relay2.test"), "no capacity for a new account")
+	require.ErrorContains(t, relays.SubmitMail(bob, relaytest.NewMail(t, bob.Address), bob.Address), "451")
+	require.NoError(t, relays.SubmitMail(alice, relaytest.NewMail(t, alice.Address), bob.Address))
 	relays.WaitUntil("the delivery has failed", func() bool {
 		destinations := relays.GetStatus(0).Destinations
 		return len(destinations) == 1 && !destinations[0].FailingSince.IsZero()

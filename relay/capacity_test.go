@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -37,7 +38,7 @@ func signUp(ctx context.Context, relays *relaytest.Network, owner address.Addres
 
 func hasProblem(t *testing.T, relays *relaytest.Network, text string) bool {
 	status, err := relays.Server(0).GetFullStatus(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return slices.ContainsFunc(status.Problems, func(problem string) bool { return strings.Contains(problem, text) })
 }
 
@@ -112,12 +113,12 @@ func TestSignUpsAreDeferredBeforeAConnectionIsDropped(t *testing.T) {
 		return err
 	}
 	for index := range 27 {
-		requireNoError(t, openSession(fmt.Sprint("user", index)))
+		require.NoError(t, openSession(fmt.Sprint("user", index)))
 	}
 	if err := openSession("newcomer"); err == nil || !strings.Contains(err.Error(), "no capacity for a new account now; try again") {
 		t.Errorf("a sign-up into the reserve returned %v, expected a deferral", err)
 	}
-	requireNoError(t, openSession("user0"))
+	require.NoError(t, openSession("user0"))
 	if status := relays.GetStatus(0); status.IsOverloaded || status.FreeAccounts > 0 || !hasProblem(t, relays, "defers sign-ups") {
 		t.Errorf("the status is %+v, expected deferred sign-ups and no dropped connection", status)
 	}
@@ -132,13 +133,13 @@ func TestOverloadByStrangersIsReportedAndLeavesTheCapacity(t *testing.T) {
 	var connections []net.Conn
 	for range connectionLimit + 1 {
 		connection, err := relays.Network().Dial(t.Context(), relays.Domain(0), network.SMTP)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, _ = connection.Read(make([]byte, 1)) // The greeting or the refusal.
 		connections = append(connections, connection)
 	}
 	defer func() {
 		for _, connection := range connections {
-			requireNoError(t, connection.Close())
+			require.NoError(t, connection.Close())
 		}
 	}()
 	if freeCount := relays.GetStatus(0).FreeAccounts; freeCount != 2*connectionLimit || !hasProblem(t, relays, "limit of 5 connections") {
@@ -146,8 +147,8 @@ func TestOverloadByStrangersIsReportedAndLeavesTheCapacity(t *testing.T) {
 	}
 	path := filepath.Join(relays.Config(0).Directory, relay.ConfigFileName)
 	original, err := os.ReadFile(path)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(path, []byte(strings.Replace(string(original), "\nconnections = 5\n", "\nconnections = 50\n", 1)), 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte(strings.Replace(string(original), "\nconnections = 5\n", "\nconnections = 50\n", 1)), 0o600))
 	if _, err := relays.Server(0).ReloadLimits(); err != nil || hasProblem(t, relays, "connections") {
 		t.Errorf("the reload returned %v, expected no error, and no report that the raised limit was reached", err)
 	}
@@ -160,17 +161,17 @@ func TestReloadAppliesValidLimitsAndKeepsConnections(t *testing.T) {
 		Logger: slog.New(slog.NewTextHandler(log, nil)), Configure: func(config *relay.Config) { config.Limits.Accounts = 1 },
 	})
 	session, err := fetch.Dial(t.Context(), relays.Network(), "first@relay1.test", generatedPassword)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer session.Close()
 	path := filepath.Join(relays.Config(0).Directory, relay.ConfigFileName)
 	original, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reload := func(replacements ...string) error {
-		requireNoError(t, os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(original))), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte(strings.NewReplacer(replacements...).Replace(string(original))), 0o600))
 		_, err := relays.Server(0).ReloadLimits()
 		return err
 	}
-	requireNoError(t, reload("\naccounts = 1\n", "\naccounts = 8\n", "connections = 500000", "connections = 50", "chat_quota_bytes = 1073741824", "chat_quota_bytes = 1"))
+	require.NoError(t, reload("\naccounts = 1\n", "\naccounts = 8\n", "connections = 500000", "connections = 50", "chat_quota_bytes = 1073741824", "chat_quota_bytes = 1"))
 	if strings.Contains(log.String(), "next start") {
 		t.Error("the log asks for a restart after a change of reloadable limits")
 	}
@@ -186,15 +187,15 @@ func TestReloadAppliesValidLimitsAndKeepsConnections(t *testing.T) {
 	if status := relays.GetStatus(0); status.FreeAccounts != 7 || status.ConnectionLimit != 50 {
 		t.Errorf("the status is %+v, expected 7 free accounts and 50 connections", status)
 	}
-	requireNoError(t, session.Ping(t.Context()))
+	require.NoError(t, session.Ping(t.Context()))
 	if err := session.Append(t.Context(), relaytest.NewMail(t, "first@relay1.test")); err == nil {
 		t.Error("a mailbox accepts mail beyond the reloaded quota")
 	}
-	requireNoError(t, reload("message_bytes = 52428800", "message_bytes = 9", "drain = '30d'", "drain = '31d'"))
+	require.NoError(t, reload("message_bytes = 52428800", "message_bytes = 9", "drain = '30d'", "drain = '31d'"))
 	if !strings.Contains(log.String(), "limits.message_bytes, retention") {
 		t.Error("the log does not name the options that need a restart")
 	}
-	requireNoError(t, reload("memory_bytes = 0", "memory_bytes = 1073741824"))
+	require.NoError(t, reload("memory_bytes = 0", "memory_bytes = 1073741824"))
 	if !strings.Contains(log.String(), "limits.memory_bytes") {
 		t.Error("the log does not say that a part of memory_bytes needs a restart")
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -41,10 +43,10 @@ func TestCheckNamesEachFault(t *testing.T) {
 		"unreachable record relay": {func(file *network.File) { file.Relays = file.Relays[:3] }, map[string]string{"records": "relay4.test", "partners": "partner relay relay4.test"}},
 	} {
 		file, err := network.ReadFile(relays.NetworkFile())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		test.breakNetwork(&file)
 		broken, err := network.FromFile(file)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual := map[string]string{}
 		for _, finding := range relay.Check(t.Context(), relays.Config(0), broken) {
 			if finding.Severity != relay.SeverityOK {
@@ -77,10 +79,10 @@ func TestCheckFindsAFirewallThatBlocksOnlyOtherHosts(t *testing.T) {
 		}
 	}})
 	file, err := network.ReadFile(relays.NetworkFile())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file.Relays[0].SMTPPort, file.Relays[0].IMAPPort = 0, 0
 	filtered, err = network.FromFile(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Restart(1)
 	findings := relay.Check(t.Context(), relays.Config(0), relays.Network())
 	if !slices.ContainsFunc(findings, func(finding relay.Finding) bool {

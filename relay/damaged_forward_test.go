@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/pgpmime"
@@ -22,10 +24,10 @@ func TestIrreparableForwardsLeaveTheQueueAndAreReported(t *testing.T) {
 		From: owner.Address, MessageID: pgpmime.NewMessageID(), KeyPackets: [][]byte{{0xc1, 1, 3}},
 		Payload: append(binary.BigEndian.AppendUint32([]byte{0xd2, 0xff}, queue.MediumBytes), bytes.Repeat([]byte{1}, queue.MediumBytes)...),
 	}.Encode()
-	requireNoError(t, relays.SubmitMail(owner, streamed, owner.Address))
+	require.NoError(t, relays.SubmitMail(owner, streamed, owner.Address))
 	flipStoredByte(t, relays.Config(0).Directory, streamed[len(streamed)-400:][:200])
 	status, err := relays.API().PutDrain(t.Context(), owner, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntil("no forward is pending", func() bool {
 		status, err = relays.API().GetDrain(t.Context(), owner)
 		return err == nil && !status.HasBacklog && status.PendingCount == 0

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
@@ -35,7 +37,7 @@ func newTestDelivery(t *testing.T, relays *relaytest.Network, sender api.Credent
 
 func (d *testDelivery) submit() *testDelivery {
 	d.t.Helper()
-	requireNoError(d.t, relaytest.SubmitDelivery(d.t.Context(), d.relays.Network(), d.sender, d.message, d.id, d.recipient))
+	require.NoError(d.t, relaytest.SubmitDelivery(d.t.Context(), d.relays.Network(), d.sender, d.message, d.id, d.recipient))
 	return d
 }
 
@@ -44,7 +46,7 @@ func (d *testDelivery) query() (api.DeliveryAnswer, api.DomainReport) {
 	report, err := d.relays.API().QueryDeliveries(d.t.Context(), d.sender, api.DeliveryRequest{
 		Queries: []api.DeliveryQuery{{Address: d.recipient, IsFlagged: d.isFlagged, IDs: []api.DeliveryID{d.id}}},
 	})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return report.Answers[0][0], report.Domains[d.recipient.Domain()]
 }
 
@@ -71,7 +73,7 @@ func (d *testDelivery) waitForEpoch() (lineage api.Lineage) {
 	d.relays.WaitUntil("the sender's relay has the new lineage", func() bool {
 		d.relays.Clock().Jump(time.Second)
 		report, err := d.relays.API().QueryDeliveries(d.t.Context(), d.sender, api.DeliveryRequest{Domains: map[string]api.Epoch{d.recipient.Domain(): 0}})
-		requireNoError(d.t, err)
+		require.NoError(d.t, err)
 		lineage = report.Domains[d.recipient.Domain()].Lineage
 		return lineage.GetEpoch() == d.relays.Server(0).GetStore().GetLineage().GetEpoch()
 	})
@@ -179,7 +181,7 @@ func TestPurgeOfARepeatDoesNotFailADeliveredMessage(t *testing.T) {
 	delivery.waitForAnswer("stored")
 	relays.Stop(0)
 	delivery.submit()
-	requireNoError(t, relays.Server(1).PurgeQueue(t.Context(), relays.Domain(0)))
+	require.NoError(t, relays.Server(1).PurgeQueue(t.Context(), relays.Domain(0)))
 	relays.Restart(0)
 	if answer := delivery.waitForAnswer("stored"); answer.Reason != "" {
 		t.Errorf("the answer has the reason %q, expected none", answer.Reason)
@@ -207,7 +209,7 @@ func TestReportDoesNotShowWhereOtherUsersWrite(t *testing.T) {
 	relays.WaitUntil("no probe is late", func() bool {
 		start := time.Now()
 		report, err := relays.API().QueryDeliveries(t.Context(), stranger, request)
-		if requireNoError(t, err); !reflect.DeepEqual(report.Domains, expected) && time.Since(start) < 3*time.Second {
+		if require.NoError(t, err); !reflect.DeepEqual(report.Domains, expected) && time.Since(start) < 3*time.Second {
 			t.Fatalf("the domains are %+v, expected %+v", report.Domains, expected)
 		}
 		return reflect.DeepEqual(report.Domains, expected)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -17,18 +19,18 @@ func TestOperatorPurgesAndBlocksADomainOfARunningRelay(t *testing.T) {
 	applyAction := func(action relay.DomainAction) relay.DomainReport {
 		t.Helper()
 		report, err := relay.ManageDomain(t.Context(), relays.Config(0).Directory, relay.DomainRequest{Action: action, Domain: "https://Relay2.test/"})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return report
 	}
 	// requireMail sends a message, and waits until the mailbox of owner has one with text.
 	requireMail := func(from, to, owner api.Credentials, text string) {
 		t.Helper()
 		if from != (api.Credentials{}) {
-			requireNoError(t, relays.SubmitMail(from, relaytest.NewMail(t, from.Address), to.Address))
+			require.NoError(t, relays.SubmitMail(from, relaytest.NewMail(t, from.Address), to.Address))
 		}
 		for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
 			messages, err := relaytest.FetchMail(t.Context(), relays.Network(), owner)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if slices.ContainsFunc(messages, func(raw []byte) bool { return strings.Contains(strings.Join(strings.Fields(string(raw)), " "), text) }) {
 				return
 			} else if time.Now().After(deadline) {
@@ -37,7 +39,7 @@ func TestOperatorPurgesAndBlocksADomainOfARunningRelay(t *testing.T) {
 		}
 	}
 	relays.Stop(1)
-	requireNoError(t, relays.SubmitMail(alice, relaytest.NewMail(t, alice.Address), bob.Address))
+	require.NoError(t, relays.SubmitMail(alice, relaytest.NewMail(t, alice.Address), bob.Address))
 	if before, after := applyAction(relay.DomainList), applyAction(relay.DomainPurge); len(before.Queues) != 1 || after.PurgedDeliveries != 1 || len(after.Queues) > 0 {
 		t.Fatalf("the reports before and after the purge are %+v and %+v, expected one delivery that leaves the queue", before, after)
 	}

@@ -4,13 +4,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay/relaytest"
 )
 
 func (n closingNetwork) submitDelivery(id api.DeliveryID) {
-	requireNoError(n.t, relaytest.SubmitDelivery(n.t.Context(), n.Network.Network(), n.sender, relaytest.NewMail(n.t, n.sender.Address), id, n.owner.Address))
+	require.NoError(n.t, relaytest.SubmitDelivery(n.t.Context(), n.Network.Network(), n.sender, relaytest.NewMail(n.t, n.sender.Address), id, n.owner.Address))
 	n.WaitUntilSettled()
 }
 
@@ -34,7 +36,7 @@ func TestSenderFindsAForwardAtTheNewAddressUnlessTheListIsHidden(t *testing.T) {
 		target, id := n.CreateAccount(1), api.DeliveryID{byte(index + 1)}
 		request := api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: uint32(index + 1), StripsIDs: expected == api.DeliveryAbsent}
 		_, err := n.API().PutDrain(t.Context(), n.owner, request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		n.Restart(0)
 		n.submitDelivery(id)
 		n.WaitUntil("the forwards have arrived", func() bool { return len(n.FetchMail(target)) == index+1 })
@@ -47,7 +49,7 @@ func TestMinimalRelayKnowsTheDeliveriesOfItsOriginal(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	fetched, unfetched := api.DeliveryID{1}, api.DeliveryID{2}
 	n.submitDelivery(fetched)
-	requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner)))
+	require.NoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner)))
 	n.submitDelivery(unfetched)
 	n.switchToMinimalRelay()
 	n.waitForAnswer(n.owner.Address, fetched, api.DeliveryStored)

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -31,9 +33,9 @@ func TestImportContinuesOneOfStoreFormat3(t *testing.T) {
 			for _, name := range []byte("abcde") {
 				files["new/"+string(name)] = &fstest.MapFile{Data: []byte{name}}
 			}
-			requireNoError(t, os.CopyFS(filepath.Join(source, alice.Address.String()), files))
+			require.NoError(t, os.CopyFS(filepath.Join(source, alice.Address.String()), files))
 			_, err := relay.Import(t.Context(), relays.Config(0).Directory, relay.ImportOptions{MailboxesDirectory: source})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			relays.RestartWithoutWitnesses(0)
 			if actual := string(bytes.Join(relays.FetchMail(alice), nil)); actual != expected {
 				t.Fatalf("the mailbox has %q, expected %q", actual, expected)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/mailauth"
@@ -22,10 +24,10 @@ func importMailbox(t *testing.T, relays *relaytest.Network, messages ...[]byte) 
 	for index, message := range messages {
 		files["new/"+strconv.Itoa(index)] = &fstest.MapFile{Data: message}
 	}
-	requireNoError(t, os.CopyFS(filepath.Join(source, owner.Address.String()), files))
+	require.NoError(t, os.CopyFS(filepath.Join(source, owner.Address.String()), files))
 	relays.Stop(0)
 	_, err := relay.Import(t.Context(), relays.Config(0).Directory, relay.ImportOptions{MailboxesDirectory: source})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.RestartWithoutWitnesses(0)
 	return owner
 }
@@ -39,7 +41,7 @@ func TestDrainForwardsImportedMailWithoutVouchingForItsAuthor(t *testing.T) {
 	stockTarget := api.Credentials{Address: "mover1234@relay3.test", Password: target.Password}
 	relays.FetchMail(stockTarget) // The first login creates the account.
 	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{localTarget.Address, target.Address, stockTarget.Address}, Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntilSettled()
 	for login, expectedCount := range map[api.Credentials]int{localTarget: 0, target: 3, stockTarget: 3} {
 		messages := relays.FetchMail(login)
@@ -64,7 +66,7 @@ func TestRunningDrainForwardsTheMailOfALaterImport(t *testing.T) {
 	firstMail := relaytest.NewMail(t, "author@other.test")
 	mover, target := importMailbox(t, relays, firstMail), relays.CreateAccount(1)
 	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntilSettled()
 	importMailbox(t, relays, firstMail, relaytest.NewMail(t, "author@other.test"), relaytest.NewMail(t, "author@other.test"))
 	relays.WaitUntil("the target has the later mail", func() bool { return len(relays.FetchMail(target)) >= 3 })

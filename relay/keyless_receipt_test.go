@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -21,13 +23,13 @@ func buildKeylessReceipt(t *testing.T, from address.Address, signer *cert.Identi
 	packets, sessionKey := pgpmime.NewLiteralPacket(content), make([]byte, pgpmime.SessionKeySize)
 	if signer != nil {
 		signature, err := signer.SignMessage(content, nil, time.Now())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		packets = append(signature, packets...)
 	}
 	keyPacket, err := pgpmime.EncryptSessionKey(sessionKey, 2, recipient, rand.Reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	payload, err := pgpmime.EncryptPayload(sessionKey, 2, packets, rand.Reader)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	envelope := pgpmime.Envelope{From: from, MessageID: pgpmime.NewMessageID(), Date: time.Now(), IsChat: true, KeyPackets: [][]byte{keyPacket}, Payload: payload}
 	return envelope.Encode()
 }
@@ -43,8 +45,8 @@ func TestKeylessReceiptProvesAnAddressOnlyWithTheChallengedSignature(t *testing.
 		count := len(relays.FetchMail(current))
 		request, err := pgpmime.EncryptWithPassword(other.Identity, other.Certificate, []byte("any"),
 			pgpmime.Message{From: current.Address, MessageID: pgpmime.NewMessageID(), Date: time.Now()})
-		requireNoError(t, err)
-		requireNoError(t, relays.SubmitMail(current, request, postmasterAddress))
+		require.NoError(t, err)
+		require.NoError(t, relays.SubmitMail(current, request, postmasterAddress))
 		relays.WaitUntil("the postmaster answers", func() bool { return len(relays.FetchMail(current)) > count })
 		return readRelayCertificate(t, relays, relays.FetchMail(current)[count])
 	}
@@ -53,9 +55,9 @@ func TestKeylessReceiptProvesAnAddressOnlyWithTheChallengedSignature(t *testing.
 		cert.RelayList{Addresses: []address.Address{current.Address, old.Address}, Version: certtest.InitialVersion + 1}, subscriptionRequest)
 	relays.WaitUntil("the challenge is in the old mailbox", func() bool { return len(relays.FetchMail(old)) == 1 })
 	challenge, err := mail.ReadMessage(bytes.NewReader(relays.FetchMail(old)[0]))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sendReceipt := func(signer *cert.Identity) {
-		requireNoError(t, relays.SubmitMail(current, buildKeylessReceipt(t, current.Address, signer, postmaster, challenge.Header.Get("Message-ID")), postmasterAddress))
+		require.NoError(t, relays.SubmitMail(current, buildKeylessReceipt(t, current.Address, signer, postmaster, challenge.Header.Get("Message-ID")), postmasterAddress))
 	}
 	sendRelayList(t, relays, current, challenged.Identity, postmaster,
 		cert.RelayList{Addresses: []address.Address{current.Address}, Version: certtest.InitialVersion + 2}, "")

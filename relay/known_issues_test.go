@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/knownissue"
@@ -46,7 +48,7 @@ func checkLockoutOfAChosenName(t *testing.T) {
 	owner := relays.CreateAccount(0)
 	restore()
 	_, err := relays.Server(0).SetSignUp(t.Context(), relay.SignUpSettings{Mode: admission.SignUpByInvitation})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = relays.API().CreateAccount(t.Context(), owner)
 	knownissue.ExpectFailure(t, err == nil, "the owner's login returned %v", err)
 }
@@ -69,9 +71,9 @@ func checkCopyFromBeforeTheGrowth(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	login, directory, copyDirectory := relays.CreateAccount(0), relays.Config(0).Directory, t.TempDir()
 	relays.Stop(0)
-	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copyDirectory, os.DirFS(directory))))
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copyDirectory, os.DirFS(directory))))
 	_, err := relay.Grow(t.Context(), directory, [relay.NodeCount]string{"node1.test:7400", "node2.test:7400", "node3.test:7400"})
-	requireNoError(t, errors.Join(err, os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
+	require.NoError(t, errors.Join(err, os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
 	relays.Restart(0)
 	err = relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address)
 	knownissue.ExpectFailure(t, err != nil, "the copy accepts mail without the other nodes")
@@ -83,9 +85,9 @@ func checkDrainAfterARestore(t *testing.T) {
 	mover, target, sender := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0)
 	restore := backUpRelay(t, relays)
 	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	restore()
-	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), mover.Address))
+	require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), mover.Address))
 	relays.WaitUntilSettled()
 	count := len(relays.FetchMail(target))
 	knownissue.ExpectFailure(t, count == 1, "the new address has %d messages, expected 1", count)
@@ -97,13 +99,13 @@ func checkStoppedDrainAfterARollback(t *testing.T) {
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	owner, target, directory, copyDirectory := relays.CreateAccount(0), relays.CreateAccount(1), relays.Config(0).Directory, t.TempDir()
 	_, err := relays.API().PutDrain(t.Context(), owner, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Stop(0)
-	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copyDirectory, os.DirFS(directory))))
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copyDirectory, os.DirFS(directory))))
 	relays.Restart(0)
-	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
+	require.NoError(t, relays.API().DeleteDrain(t.Context(), owner, 2))
 	relays.Stop(0)
-	requireNoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copyDirectory))))
 	relays.RestartWithoutWitnesses(0)
 	drainCount := relays.GetStatus(0).Drains
 	relays.Clock().Jump(31 * day)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/emersion/go-imap/v2/imapclient"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -29,12 +30,12 @@ func startLimitedRelay(t *testing.T, setLimits func(*relay.LimitsConfig)) *relay
 func requireLoginRefused(t *testing.T, relays *relaytest.Network, login api.Credentials, expected string) {
 	t.Helper()
 	_, err := relays.API().CreateAccount(t.Context(), login)
-	requireErrorText(t, err, expected)
-	requireErrorText(t, relays.SubmitMail(login, nil), expected)
+	require.ErrorContains(t, err, expected)
+	require.ErrorContains(t, relays.SubmitMail(login, nil), expected)
 	connection, err := relays.Network().DialTLS(t.Context(), relays.Domain(0), network.IMAP)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
-	requireErrorText(t, imapclient.New(connection, nil).Login(login.Address.String(), login.Password).Wait(), expected)
+	require.ErrorContains(t, imapclient.New(connection, nil).Login(login.Address.String(), login.Password).Wait(), expected)
 }
 
 func TestSignUpLimits(t *testing.T) {
@@ -47,19 +48,19 @@ func TestSignUpLimits(t *testing.T) {
 	relays.CreateAccount(0)
 	requireLoginRefused(t, relays, newcomer, "its limit of 3")
 	_, err := relays.API().CreateAccount(t.Context(), existing)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestFailedLoginsDeferFurtherLogins(t *testing.T) {
 	relays := startLimitedRelay(t, func(limits *relay.LimitsConfig) { limits.FailedLoginsPerHour = 3 })
 	login := api.Credentials{Address: "alice@relay1.test", Password: "a guessable password"} // The limit spares generated ones.
 	_, err := relays.API().CreateAccount(t.Context(), login)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireLoginRefused(t, relays, api.Credentials{Address: login.Address, Password: "wrong password"}, "wrong password")
 	requireLoginRefused(t, relays, login, "3 failed logins per hour")
 	relays.Clock().Jump(time.Hour)
 	_, err = relays.API().CreateAccount(t.Context(), login)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestConnectionLimitsRefuseInEachProtocol(t *testing.T) {
@@ -70,10 +71,10 @@ func TestConnectionLimitsRefuseInEachProtocol(t *testing.T) {
 		t.Run(expected, func(t *testing.T) {
 			relays := startLimitedRelay(t, setLimits)
 			readGreeting := func(connection net.Conn, err error) string {
-				requireNoError(t, err)
+				require.NoError(t, err)
 				t.Cleanup(func() { connection.Close() })
 				greeting, err := bufio.NewReader(connection).ReadString('\n')
-				requireNoError(t, err)
+				require.NoError(t, err)
 				return greeting
 			}
 			first, err := relays.Network().DialTLS(t.Context(), relays.Domain(0), network.IMAP)
@@ -88,7 +89,7 @@ func TestConnectionLimitsRefuseInEachProtocol(t *testing.T) {
 				}
 			}
 			_, err = relays.API().GetInfo(t.Context(), relays.Domain(0))
-			requireErrorText(t, err, expected)
+			require.ErrorContains(t, err, expected)
 
 			first.Close()
 			relays.WaitUntil("a connection is accepted again", func() bool {
@@ -103,13 +104,13 @@ func TestRecipientLimitDefersMailAndUploadsOfOneAccount(t *testing.T) {
 	relays := startLimitedRelay(t, func(limits *relay.LimitsConfig) { limits.RecipientsPerHour = 2 })
 	sender, other := relays.CreateAccount(0), relays.CreateAccount(0)
 	upload := relaytest.NewAnnouncer(t, sender.Address).BuildUpload(certtest.InitialVersion, 0, other.Address, "a@relay1.test", "b@relay1.test")
-	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), sender.Address, other.Address))
-	requireErrorText(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), other.Address), "451")
+	require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), sender.Address, other.Address))
+	require.ErrorContains(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), other.Address), "451")
 	if _, err := relays.API().PutUpload(t.Context(), sender, upload); !api.HasCode(err, api.CodeRateLimited) {
 		t.Fatalf("upload returned %v, expected rate_limited", err)
 	}
-	requireNoError(t, relays.SubmitMail(other, relaytest.NewMail(t, other.Address), sender.Address))
+	require.NoError(t, relays.SubmitMail(other, relaytest.NewMail(t, other.Address), sender.Address))
 	relays.Clock().Jump(time.Hour)
 	_, err := relays.API().PutUpload(t.Context(), sender, upload)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

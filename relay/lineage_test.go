@@ -4,6 +4,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay/relaytest"
 )
@@ -37,15 +39,15 @@ func TestAcceptedDamageBeginsANewLineage(t *testing.T) {
 	mails := submitMails(t, relays, relays.CreateAccount(0), 10)
 	position := relays.Server(0).GetStore().GetPosition()
 	_, err := relays.Server(0).AcceptDamage(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireLineageContains(t, relays, position, true)
 	relays.Stop(0)
 	path, content, offset := findStoredMail(t, relays.Config(0).Directory, mails[1])
 	content[offset] ^= 1
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	relays.Restart(0)
 	relays.WaitUntil("the relay finds the damage", func() bool { return len(relays.Server(0).ListDamage(t.Context())) == 1 })
 	_, err = relays.Server(0).AcceptDamage(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireLineageContains(t, relays, position, false)
 }

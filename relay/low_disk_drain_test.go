@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -27,7 +28,7 @@ func TestDrainWithABacklogStartsOnALowDisk(t *testing.T) {
 	fileSystem = belowReserveFS{vfs.Default}
 	relays.Restart(0)
 	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	fileSystem = vfs.Default
 	relays.Restart(0)
 	relays.WaitUntil("the target has the backlog", func() bool {

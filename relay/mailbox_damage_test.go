@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -19,15 +21,15 @@ import (
 // flipStoredByte damages the stored copy of marker in the files of a running relay.
 func flipStoredByte(t *testing.T, directory string, marker []byte) {
 	paths, err := filepath.Glob(filepath.Join(directory, "store", "segments", "*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		if index := bytes.Index(content, marker); err == nil && index >= 0 {
 			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			_, err = file.WriteAt([]byte{^marker[0]}, int64(index))
-			requireNoError(t, err)
-			requireNoError(t, file.Close())
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
 			return
 		}
 	}
@@ -42,7 +44,7 @@ func submitDamagedMail(t *testing.T, relays *relaytest.Network, sender api.Crede
 		_, _ = random.Read(payload) // It never fails.
 		payload = append(binary.BigEndian.AppendUint32([]byte{0xd2, 0xff}, uint32(size)), payload...)
 		raw := pgpmime.Envelope{From: sender.Address, MessageID: pgpmime.NewMessageID(), KeyPackets: [][]byte{{0xc1, 1, 3}}, Payload: payload}.Encode()
-		requireNoError(t, relays.SubmitMail(sender, raw, recipient))
+		require.NoError(t, relays.SubmitMail(sender, raw, recipient))
 		flipStoredByte(t, relays.Config(0).Directory, raw[len(raw)-400:][:16])
 	}
 }
@@ -53,7 +55,7 @@ func TestDamagedBodiesBlockNeitherTheirMailboxNorItsDrain(t *testing.T) {
 	sender, owner, target := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(1)
 	submitDamagedMail(t, relays, sender, owner.Address)
 	intact := relaytest.NewMail(t, sender.Address)
-	requireNoError(t, relays.SubmitMail(sender, intact, owner.Address))
+	require.NoError(t, relays.SubmitMail(sender, intact, owner.Address))
 
 	// The first reader of the large message finds the damage only after its length is sent.
 	fetched, err := relaytest.FetchMail(t.Context(), relays.Network(), owner)
@@ -64,7 +66,7 @@ func TestDamagedBodiesBlockNeitherTheirMailboxNorItsDrain(t *testing.T) {
 		t.Fatalf("the mailbox has %.60q, expected two notices and the intact message", fetched)
 	}
 	_, err = relays.API().PutDrain(t.Context(), owner, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntil("the intact message is forwarded", func() bool {
 		relays.Clock().Jump(time.Second)
 		return len(relays.FetchMail(target)) == 1
@@ -76,20 +78,20 @@ func TestOneSyncFetchesTheMailBehindDamagedBodies(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	createDevice := func() *client.Client {
 		device, err := client.Create(t.Context(), filepath.Join(t.TempDir(), "profile"), relays.Domain(0), client.Options{Network: relays.Network()})
-		requireNoError(t, err)
-		t.Cleanup(func() { requireNoError(t, device.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, device.Close()) })
 		return device
 	}
 	sender, recipient := createDevice(), createDevice()
 	card, err := recipient.ExportContact()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	imported, err := sender.ImportContacts(bytes.NewReader(card))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	submitDamagedMail(t, relays, relays.CreateAccount(0), imported.Contacts[0].Addresses[0])
 	_, err = sender.Send(t.Context(), imported.Contacts[0].Fingerprint, "intact")
-	requireNoError(t, err)
+	require.NoError(t, err)
 
-	requireNoError(t, recipient.Sync(t.Context()))
+	require.NoError(t, recipient.Sync(t.Context()))
 	if messages, err := recipient.ListMessages(client.MessageQuery{}); err != nil || len(messages) != 1 || messages[0].Text != "intact" {
 		t.Fatalf("the device has %+v and the error %v, expected the intact message", messages, err)
 	}

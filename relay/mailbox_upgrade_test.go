@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert"
@@ -29,7 +31,7 @@ import (
 //   - subscriber, who has subscribed to the notices.
 func TestMailboxesDrainsAndSubscribersOfStoreFormat2KeepWorking(t *testing.T) {
 	archive, err := zip.OpenReader("testdata/mailboxes-format2.zip")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer archive.Close() //nolint:errcheck // Nothing was written.
 	var expected struct {
 		Digests                                   []string
@@ -37,14 +39,14 @@ func TestMailboxesDrainsAndSubscribersOfStoreFormat2KeepWorking(t *testing.T) {
 		SubscriberIdentity, PostmasterCertificate []byte
 	}
 	text, err := fs.ReadFile(archive, "expected.json")
-	requireNoError(t, err)
-	requireNoError(t, json.Unmarshal(text, &expected))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &expected))
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	relays.Stop(0)
 	directory := filepath.Join(relays.Config(0).Directory, "store")
-	requireNoError(t, os.RemoveAll(directory))
-	requireNoError(t, os.CopyFS(directory, archive))
-	requireNoError(t, os.Remove(filepath.Join(directory, "expected.json")))
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.CopyFS(directory, archive))
+	require.NoError(t, os.Remove(filepath.Join(directory, "expected.json")))
 	relays.RestartWithoutWitnesses(0)
 
 	reader, sender := api.Credentials{Address: "reader@relay1.test", Password: "correct horse battery staple"}, relays.CreateAccount(1)
@@ -56,24 +58,24 @@ func TestMailboxesDrainsAndSubscribersOfStoreFormat2KeepWorking(t *testing.T) {
 	if cursor := relays.GetLastCursor(reader); !slices.Equal(digests, expected.Digests) || cursor != expected.Cursor {
 		t.Fatalf("reader has %v up to %+v, expected %v up to %+v", digests, cursor, expected.Digests, expected.Cursor)
 	}
-	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), reader.Address))
+	require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), reader.Address))
 	relays.WaitUntilSettled()
-	requireNoError(t, relays.API().PutDevice(t.Context(), reader, "device-1", expected.Cursor))
+	require.NoError(t, relays.API().PutDevice(t.Context(), reader, "device-1", expected.Cursor))
 	if count := len(relays.FetchMail(reader)); count != 1 {
 		t.Errorf("reader has %d messages after the acknowledgement, expected the new one", count)
 	}
 
 	mover, target := api.Credentials{Address: "mover@relay1.test", Password: "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"}, relays.CreateAccount(1)
 	status, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 2})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if relays.WaitUntilSettled(); len(relays.FetchMail(target)) != 2 || time.Duration(status.EndsIn) < 28*day {
 		t.Errorf("the drain %+v has forwarded %d messages, expected the chat and the slice", status, len(relays.FetchMail(target)))
 	}
 
 	identity, err := cert.ParseIdentity(expected.SubscriberIdentity)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	postmaster, err := cert.Parse(expected.PostmasterCertificate)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sendRelayList(t, relays, sender, identity, postmaster, cert.RelayList{Addresses: []address.Address{sender.Address}, Version: certtest.InitialVersion + 1}, "")
 	waitForAccountState(t, relays, "subscriber@relay1.test", "draining")
 }
@@ -86,10 +88,10 @@ func sendRelayList(t *testing.T, relays *relaytest.Network, login api.Credential
 		message.Headers = map[string]string{"Secure-Join": subscriptionRequest}
 	}
 	certificate, err := identity.Certify(list, cert.Notations{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	raw, err := pgpmime.Encrypt(identity, certificate, []*cert.Certificate{postmaster}, message)
-	requireNoError(t, err)
-	requireNoError(t, relays.SubmitMail(login, raw, notice.Sender("relay1.test")))
+	require.NoError(t, err)
+	require.NoError(t, relays.SubmitMail(login, raw, notice.Sender("relay1.test")))
 }
 
 const subscriptionRequest = "vc-request-with-auth"

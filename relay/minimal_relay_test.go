@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/relay"
@@ -17,7 +19,7 @@ import (
 func (n closingNetwork) deliverUpdate(version uint32) []byte {
 	upload := relaytest.NewAnnouncer(n.t, n.sender.Address).BuildUpload(version, 0, n.owner.Address)
 	_, err := n.API().PutUpload(n.t.Context(), n.sender, upload)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	n.WaitUntilSettled()
 	messages := n.FetchMail(n.owner)
 	return messages[len(messages)-1]
@@ -29,7 +31,7 @@ func TestMinimalRelayKeepsUnfetchedUpdates(t *testing.T) {
 			n := startClosingNetwork(t, 40*day)
 			earlier := n.deliverUpdate(certtest.InitialVersion + 1)
 			if hasDevice {
-				requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner)))
+				require.NoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner)))
 			}
 			later := n.deliverUpdate(certtest.InitialVersion + 2)
 			if !bytes.Contains(later, []byte("keyupdate@")) || slices.Equal(earlier, later) {
@@ -52,7 +54,7 @@ func TestUnsealedOriginalReusesNoUIDOfItsMinimalRelay(t *testing.T) {
 	original := n.Config(0)
 	n.switchToMinimalRelay()
 	before := n.GetLastCursor(n.owner)
-	requireNoError(t, os.Remove(filepath.Join(original.Directory, "minimized")))
+	require.NoError(t, os.Remove(filepath.Join(original.Directory, "minimized")))
 	n.Reconfigure(0, func(config *relay.Config) { *config = original })
 	n.submitChat(n.sender)
 	n.WaitUntilSettled()
@@ -69,13 +71,13 @@ func TestMinimalRelayConfirmsFetchedAndUnfetchedMail(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	fetched := newTestDelivery(t, n.Network, n.sender, n.owner.Address).submit()
 	fetched.waitForAnswer("stored")
-	requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", api.DeviceCursor{}))
-	requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner)))
+	require.NoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", api.DeviceCursor{}))
+	require.NoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner)))
 	unfetched := newTestDelivery(t, n.Network, n.sender, n.owner.Address).submit()
 	unfetched.waitForAnswer("stored")
 	n.switchToMinimalRelay()
 	answers, err := n.Server(0).FindDeliveries(t.Context(), api.DeliveryQuery{Address: n.owner.Address, IDs: []api.DeliveryID{fetched.id, unfetched.id}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, answer := range answers[0] {
 		if answer.Status != api.DeliveryStored && answer.Status != api.DeliveryFetched {
 			t.Errorf("the answer for delivery %d is %+v, expected stored or fetched", index, answer)
@@ -140,10 +142,10 @@ func TestMinimalRelayChangesOnlyItsSuggestionsAndMessage(t *testing.T) {
 	n.Minimize(0)
 	for _, refused := range []*relay.ShutdownNotice{nil, {Date: date.Add(90 * day)}} {
 		_, err := n.Server(0).SetShutdown(t.Context(), refused)
-		requireErrorText(t, err, "cannot be withdrawn or postponed")
+		require.ErrorContains(t, err, "cannot be withdrawn or postponed")
 	}
 	result, err := n.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: date, SuggestedRelays: []string{"relay2.test"}, Message: "Thanks"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if current := n.GetStatus(0).Shutdown; len(result.Warnings) > 0 || len(current.SuggestedRelays) != 1 || current.Message != "Thanks" {
 		t.Errorf("the notice is %+v with the warnings %q, expected the suggestion, the message and no warning", current, result.Warnings)
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -19,7 +21,7 @@ func (n closingNetwork) requireMinimizeRefusal(expected string) {
 	n.Stop(0)
 	target := n.t.TempDir()
 	_, err := relay.Minimize(n.t.Context(), n.Config(0).Directory, target, relay.MinimizeOptions{})
-	requireErrorText(n.t, err, expected)
+	require.ErrorContains(n.t, err, expected)
 	if entries, err := os.ReadDir(target); err != nil || len(entries) > 0 {
 		n.t.Errorf("the target has %v, with the error %v", entries, err)
 	}
@@ -29,10 +31,10 @@ func (n closingNetwork) requireMinimizeRefusal(expected string) {
 func TestMinimizeDiscardsTheOutgoingQueueOnlyOnRequest(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	n.Stop(1)
-	requireNoError(t, n.SubmitMail(n.owner, relaytest.NewMail(t, n.owner.Address), n.sender.Address))
+	require.NoError(t, n.SubmitMail(n.owner, relaytest.NewMail(t, n.owner.Address), n.sender.Address))
 	n.requireMinimizeRefusal("1 deliveries and 0 relay changes")
 	summary, err := json.Marshal(n.minimizeAndSwitch(relay.MinimizeOptions{DiscardsQueue: true}))
-	if requireNoError(t, err); !strings.Contains(string(summary), `"queued_deliveries":1`) {
+	if require.NoError(t, err); !strings.Contains(string(summary), `"queued_deliveries":1`) {
 		t.Errorf("the summary is %s, expected 1 queued delivery", summary)
 	}
 }
@@ -50,7 +52,7 @@ func TestMinimizeDropsNoQueuedForwardOfASubscriber(t *testing.T) {
 			n.announceShutdown(40 * day)
 			n.Stop(1)
 			_, err := n.Server(0).SetForward(t.Context(), relay.Forward{Address: n.owner.Address.String(), ForwardTo: []string{"target@relay2.test"}})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			message := n.submitChat(n.sender)
 			n.WaitUntil("the forward is queued", func() bool { return n.GetStatus(0).QueuedDeliveries > 0 })
 			if isSubscriber {
@@ -64,10 +66,10 @@ func TestMinimizeDropsNoQueuedForwardOfASubscriber(t *testing.T) {
 
 func TestRemovedDeviceStaysUnlinkedOnTheMinimalRelay(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
-	requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner), "the-laptop"))
-	requireNoError(t, n.API().DeleteDevice(t.Context(), n.owner, "the-laptop"))
+	require.NoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner), "the-laptop"))
+	require.NoError(t, n.API().DeleteDevice(t.Context(), n.owner, "the-laptop"))
 	n.switchToMinimalRelay()
-	requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner), "the-laptop"))
+	require.NoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner), "the-laptop"))
 	if count := len(n.FetchMail(n.owner)); count != 0 {
 		t.Errorf("%d messages wait for a removed device", count)
 	}
@@ -77,19 +79,19 @@ func TestRemovedDeviceStaysUnlinkedOnTheMinimalRelay(t *testing.T) {
 func (n closingNetwork) requireSealed(directory string) {
 	n.t.Helper()
 	config, err := relay.LoadConfig(directory)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	relay, err := relay.Start(n.t.Context(), config, relay.Options{Network: n.Network.Network()})
 	if err == nil {
-		requireNoError(n.t, relay.Close())
+		require.NoError(n.t, relay.Close())
 	}
-	requireErrorText(n.t, err, "`vostok relay minimize` has replaced the relay")
+	require.ErrorContains(n.t, err, "`vostok relay minimize` has replaced the relay")
 }
 
 // A relay that does not start confirms no chat and no update, whatever its drains and its notice are.
 func TestMinimizeSealsTheOriginalAndItsLaterBackups(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	_, err := n.API().PutDrain(t.Context(), n.owner, api.DrainRequest{Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	message, original, restored := n.submitChat(n.sender), n.Config(0).Directory, t.TempDir()
 	n.WaitUntilSettled()
 	n.switchToMinimalRelay()
@@ -98,14 +100,14 @@ func TestMinimizeSealsTheOriginalAndItsLaterBackups(t *testing.T) {
 
 	var archive bytes.Buffer
 	_, err = relay.Backup(t.Context(), original, &archive)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = relay.Restore(t.Context(), restored, &archive)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.requireSealed(restored)
 
 	target := filepath.Join(t.TempDir(), "minimal")
 	_, err = relay.Minimize(t.Context(), restored, target, relay.MinimizeOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if n.Reconfigure(0, func(config *relay.Config) { config.Directory = target }); !n.containsMail(message) {
 		t.Error("a second minimal relay lacks the unfetched message of the sealed one")
 	}

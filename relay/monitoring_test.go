@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -29,13 +30,13 @@ func enableMonitoring(config *relay.Config) { config.Monitoring.Listen = "127.0.
 func requireResponse(t *testing.T, relays *relaytest.Network, host, path string, expectedStatus int, expectedTexts ...string) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+relays.Server(0).MonitoringAddr().String()+path, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Host = host
 	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, expected := range expectedTexts {
 		if response.StatusCode != expectedStatus || !strings.Contains(string(body), expected) {
 			t.Fatalf("%s returned %d, expected %d with %q:\n%s", path, response.StatusCode, expectedStatus, expected, body)
@@ -49,8 +50,8 @@ func TestMetricsFollowADrain(t *testing.T) {
 	moved, remaining := relays.CreateAccount(0), relays.CreateAccount(0)
 	relays.Stop(1)
 	_, err := relays.API().PutDrain(t.Context(), moved, api.DrainRequest{})
-	requireNoError(t, err)
-	requireNoError(t, relays.SubmitMail(remaining, relaytest.NewMail(t, remaining.Address), moved.Address, "someone@relay2.test"))
+	require.NoError(t, err)
+	require.NoError(t, relays.SubmitMail(remaining, relaytest.NewMail(t, remaining.Address), moved.Address, "someone@relay2.test"))
 	requireResponse(t, relays, "localhost", "/metrics", http.StatusOK, "vostok_up 1", `vostok_users{state="remaining"} 1`,
 		`vostok_users{state="draining"} 1`, "vostok_drained_messages_total 1", `vostok_destination_queued_deliveries{domain="relay2.test"} 1`)
 	relays.Clock().Jump(25 * time.Hour)
@@ -92,20 +93,20 @@ func TestVerdictNamesEachReasonAcrossRestarts(t *testing.T) {
 		relays.Restart(0)
 		relays.WaitUntil(fmt.Sprintf("the reasons are %q", expected), func() bool {
 			status, err := relays.Server(0).GetFullStatus(t.Context())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return status.Verdict.IsSafeToStop == (len(expected) == 0) && slices.EqualFunc(status.Verdict.Reasons, expected, strings.Contains)
 		})
 	}
 	waitForReasons()
 	mover, target := relays.CreateAccount(0), relays.CreateAccount(1)
-	requireNoError(t, relays.SubmitMail(target, relaytest.NewMail(t, target.Address), mover.Address))
+	require.NoError(t, relays.SubmitMail(target, relaytest.NewMail(t, target.Address), mover.Address))
 	waitForReasons("told of a shutdown: 1", "not moved: 1", "fetched: 1")
 	relays.Stop(1)
 	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitForReasons("fetched: 1", "reached a new address: 1", "forwarding has not ended: 1", "wait for other relays: 1")
 	relays.Restart(1)
-	requireNoError(t, relays.SubmitMail(target, relaytest.NewMail(t, target.Address), mover.Address))
+	require.NoError(t, relays.SubmitMail(target, relaytest.NewMail(t, target.Address), mover.Address))
 	relays.WaitUntil("the mail has arrived", func() bool { return relays.GetStatus(0).DrainedMessages == 1 })
 	waitForReasons("forwarding has not ended: 1", "last 24 hours: 1")
 	// A jump before the answer, or a second one during a probe, would be an outage of days.
@@ -128,7 +129,7 @@ func TestVerdictNamesEachReasonAcrossRestarts(t *testing.T) {
 func TestAlertRulesFireOnMetricsThatTheRelayHas(t *testing.T) {
 	t.Parallel()
 	rules, err := os.ReadFile("../contrib/vostok-alerts.yml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// TestNodeWithoutLeaderReportsIt in test/cluster has those of three nodes, and test/browser that of a destination.
 	names := slices.DeleteFunc(regexp.MustCompile(`vostok_\w+`).FindAllString(string(rules), -1), func(name string) bool {
 		return name == "vostok_redundant" || name == "vostok_replication_lag_entries" || name == "vostok_destination_held_updates"

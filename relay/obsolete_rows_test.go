@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/relay/relaytest"
 )
@@ -21,7 +23,7 @@ func TestUpgradeDeletesTheRowsOfProgressReports(t *testing.T) {
 		t.Helper()
 		for name, prefix := range prefixes {
 			hasRows := false
-			requireNoError(t, database.View(t.Context(), func(reader store.Reader) error {
+			require.NoError(t, database.View(t.Context(), func(reader store.Reader) error {
 				return reader.Scan(prefix, prefix.End(), func(_, _ []byte) (bool, error) { hasRows = true; return false, nil })
 			}))
 			if hasRows != areExpected {
@@ -32,9 +34,9 @@ func TestUpgradeDeletesTheRowsOfProgressReports(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	installStoreAt(t, relays, 0, "testdata/drains-format4.zip")
 	database, err := store.Open(filepath.Join(relays.Config(0).Directory, "store"), store.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireRows(database, true)
-	requireNoError(t, database.Close())
+	require.NoError(t, database.Close())
 	relays.Restart(0)
 	requireRows(relays.Server(0).GetStore(), false)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/relay/relaytest"
@@ -21,11 +23,11 @@ func TestClientThatAsksForProgressGetsAWeeklyUpgradeRequest(t *testing.T) {
 		relays.Clock().Jump(now.Truncate(7 * day).Add(7*day + time.Hour).Sub(now))
 		for range 3 {
 			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+relays.Domain(0)+api.PathPrefix+"/progress", strings.NewReader("{}"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			request.SetBasicAuth(login.Address.String(), login.Password)
 			response, err := transport.RoundTrip(request)
-			requireNoError(t, err)
-			if requireNoError(t, response.Body.Close()); response.StatusCode != http.StatusBadRequest {
+			require.NoError(t, err)
+			if require.NoError(t, response.Body.Close()); response.StatusCode != http.StatusBadRequest {
 				t.Fatalf("the status is %d, expected %d", response.StatusCode, http.StatusBadRequest)
 			}
 		}

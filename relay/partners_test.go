@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -36,7 +38,7 @@ func TestRelayReportsTheOutageOfARelayThatHasNamedIt(t *testing.T) {
 	relays.WaitUntil("relay1.test has enrolled", hasOutage(0, 0))
 	closingDate := relays.Clock().Now().AddDate(0, 2, 0).Truncate(time.Second)
 	_, err = relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: closingDate})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntil("the partner knows the closing date before its next round", func() bool {
 		report, err := relays.API().GetOutage(t.Context(), "relay2.test", "relay1.test")
 		return err == nil && report.ClosingDate.Equal(closingDate)

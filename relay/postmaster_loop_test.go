@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -17,8 +19,8 @@ func submitKeyRequest(t *testing.T, relays *relaytest.Network, login api.Credent
 	key := certtest.NewUser(t, login.Address)
 	request, err := pgpmime.EncryptWithPassword(key.Identity, key.Certificate, []byte("any"),
 		pgpmime.Message{From: login.Address, MessageID: pgpmime.NewMessageID(), Date: time.Now()})
-	requireNoError(t, err)
-	requireNoError(t, relays.SubmitMail(login, request, notice.Sender(domain)))
+	require.NoError(t, err)
+	require.NoError(t, relays.SubmitMail(login, request, notice.Sender(domain)))
 }
 
 // The test is not parallel, because the counters of operations belong to the process.
@@ -34,7 +36,7 @@ func TestPostmasterDoesNotAnswerAPostmaster(t *testing.T) {
 	initialCount := relays.GetStatus(0).Operations["stored_messages"]
 	countStoredMessages := func() int { return int(relays.GetStatus(0).Operations["stored_messages"] - initialCount) }
 	_, err := relays.API().PutDrain(t.Context(), requestKey(0), api.DrainRequest{ForwardTo: []address.Address{notice.Sender("relay2.test")}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntil("the answer is forwarded to the other postmaster", func() bool { return countStoredMessages() >= 3 })
 	requestKey(1)
 	requestKey(0)

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
@@ -17,16 +19,16 @@ func TestRelayIsCreatedBackedUpAndRestoredThroughThePublicAPI(t *testing.T) {
 	directory, restoredDirectory := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "restored")
 	options := relay.InitOptions{Domain: domain, Listen: relay.ListenConfig{SMTP: anyPort, Submission: anyPort, IMAP: anyPort, HTTPS: anyPort}}
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.CertificatePEM, options.KeyPEM, err = authority.Issue(domain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = relay.Init(directory, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	caFile := filepath.Join(t.TempDir(), "ca.pem")
-	requireNoError(t, os.WriteFile(caFile, authority.CertificatePEM(), 0o600))
+	require.NoError(t, os.WriteFile(caFile, authority.CertificatePEM(), 0o600))
 	isolated, err := network.FromFile(network.File{CAFile: caFile})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	var backup bytes.Buffer
 	runRelay := func(directory string, use func()) {
@@ -34,10 +36,10 @@ func TestRelayIsCreatedBackedUpAndRestoredThroughThePublicAPI(t *testing.T) {
 			t.Fatalf("GetStatus before Start returned %v, expected ErrNotRunning", err)
 		}
 		config, err := relay.LoadConfig(directory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		server, err := relay.Start(t.Context(), config, relay.Options{Network: isolated})
-		requireNoError(t, err)
-		defer func() { requireNoError(t, server.Close()) }()
+		require.NoError(t, err)
+		defer func() { require.NoError(t, server.Close()) }()
 		if status, err := relay.GetStatus(t.Context(), directory); err != nil || status.Domain != domain {
 			t.Fatalf("status has the domain %q and the error %v, expected %q", status.Domain, err, domain)
 		}
@@ -45,9 +47,9 @@ func TestRelayIsCreatedBackedUpAndRestoredThroughThePublicAPI(t *testing.T) {
 	}
 	runRelay(directory, func() {
 		_, err := relay.Backup(t.Context(), directory, &backup)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 	_, err = relay.Restore(t.Context(), restoredDirectory, &backup)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	runRelay(restoredDirectory, func() {})
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -35,7 +37,7 @@ func TestEachReminderIsSentOnceToUsersWhoHaveNotMoved(t *testing.T) {
 	key := subscribeAccount(t, relays, staying)
 	announce := func(remaining time.Duration) {
 		_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: relays.Clock().Now().Add(remaining)})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		relays.WaitUntilSettled()
 	}
 	countReminders := func(login api.Credentials) (cleartextCount, encryptedCount int) {
@@ -62,7 +64,7 @@ func TestEachReminderIsSentOnceToUsersWhoHaveNotMoved(t *testing.T) {
 	}
 	announce(32 * day)
 	_, err := relays.API().PutDrain(t.Context(), moved, api.DrainRequest{ForwardTo: []address.Address{relays.CreateAccount(1).Address}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	skipTime(day, 0)
 	skipTime(day+time.Hour, 1)
 	skipTime(22*day, 1)
@@ -76,7 +78,7 @@ func TestEachReminderIsSentOnceToUsersWhoHaveNotMoved(t *testing.T) {
 	skipTime(8*day+time.Hour, 4)
 	announce(10 * day)
 	_, err = relays.Server(0).SetShutdown(t.Context(), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	skipTime(9*day+time.Hour, 4)
 	if count, _ := countReminders(moved); count != 0 {
 		t.Errorf("the user who has moved has %d reminders", count)
@@ -93,7 +95,7 @@ func TestRestartSchedulesRemindersThatAWrongClockHasSkipped(t *testing.T) {
 	restartWithOffset(400 * day)
 	// The timer of this account's notice runs with the reminder's, which is due too.
 	_, err := n.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountCreate, Address: "later@relay1.test"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.WaitUntilSettled()
 	restartWithOffset(-396 * day)
 	n.WaitUntil("the reminder has arrived", func() bool {
@@ -133,8 +135,8 @@ func TestCensusSaysWhoKnowsOfTheShutdown(t *testing.T) {
 	n := closingNetwork{Network: relays, t: t}
 	createDevice := func() *client.Client {
 		device, err := client.Create(t.Context(), t.TempDir(), "relay1.test", client.Options{Network: relays.Network(), AutoMove: client.AutoMoveOptions{IsDisabled: true}})
-		requireNoError(t, err)
-		t.Cleanup(func() { requireNoError(t, device.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, device.Close()) })
 		return device
 	}
 	single, double := createDevice(), createDevice()
@@ -157,20 +159,20 @@ func TestCensusSaysWhoKnowsOfTheShutdown(t *testing.T) {
 	requireAwareness(relay.Awareness{HasOtherAddress: 1, Unnotified: 3, Unnotifiable: 1})
 
 	_, err := double.AddAddress(t.Context(), "relay2.test")
-	requireNoError(t, err)
-	requireNoError(t, double.Sync(t.Context()))
-	requireNoError(t, single.Sync(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, double.Sync(t.Context()))
+	require.NoError(t, single.Sync(t.Context()))
 	relays.FetchMail(subscriber)
 	requireAwareness(relay.Awareness{HasOtherAddress: 2, Notified: 2, Unnotifiable: 1})
 	_, _, err = relaytest.SendHTTPRequest(t.Context(), relays.Network(), "GET", relaytest.FindMoveLink(relays.FetchQuotaLines(unsubscribed)))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = single.Move(t.Context(), "relay2.test", client.MoveOptions{Now: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Restart(0)
 	requireAwareness(relay.Awareness{HasOtherAddress: 2, Notified: 2})
 
 	relays.Clock().Jump(time.Minute)
 	_, err = relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: relays.Clock().Now().Add(35 * day)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireAwareness(relay.Awareness{HasOtherAddress: 2, Unnotified: 1, Unnotifiable: 1})
 }

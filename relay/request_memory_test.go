@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/relay/relaytest"
@@ -17,7 +19,7 @@ func TestHeaderFieldsAreChargedAndBounded(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	connection, err := relays.Network().DialTLS(t.Context(), "relay1.test", network.HTTPS)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	responses := bufio.NewReader(connection)
 	for _, step := range []struct{ fieldCount, expectedStatus int }{{1100, http.StatusOK}, {1100, http.StatusOK}, {3000, http.StatusRequestHeaderFieldsTooLarge}} {
@@ -27,7 +29,7 @@ func TestHeaderFieldsAreChargedAndBounded(t *testing.T) {
 			fmt.Fprint(connection, "\r\n")
 		}
 		response, err := http.ReadResponse(responses, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if response.Body.Close(); response.StatusCode != step.expectedStatus {
 			t.Fatalf("%d fields got status %d, expected %d", step.fieldCount, response.StatusCode, step.expectedStatus)
 		}
@@ -39,14 +41,14 @@ func TestBodyWithTooManyValuesIsRefusedBeforeItIsDecoded(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	login, body := relays.CreateAccount(0), `{"operations":[0`+strings.Repeat(",0", 300_000)+"]}"
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://relay1.test"+api.PathRecordExchange, strings.NewReader(body))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.SetBasicAuth(login.Address.String(), login.Password)
 	connection, err := relays.Network().DialTLS(t.Context(), "relay1.test", network.HTTPS)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
-	requireNoError(t, request.Write(connection))
+	require.NoError(t, request.Write(connection))
 	response, err := http.ReadResponse(bufio.NewReader(connection), request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer response.Body.Close()
 	if text, err := io.ReadAll(response.Body); err != nil || !strings.Contains(string(text), "values, the limit is") {
 		t.Fatalf("the response is %q with error %v, expected the limit on values", text, err)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
@@ -19,21 +21,21 @@ func TestRestoreReusesNoUIDAndKeepsChatForErasedAccounts(t *testing.T) {
 	directory, sender, kept := relays.Config(0).Directory, relays.CreateAccount(1), relays.CreateAccount(0)
 	var archive bytes.Buffer
 	_, err := relay.Backup(t.Context(), directory, &archive)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	erased := relays.CreateAccount(0)
 	sendMail := func() {
-		requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), kept.Address, erased.Address))
+		require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), kept.Address, erased.Address))
 	}
 	sendMail()
 	relays.WaitUntilSettled()
 	for range 2 {
 		before, err := relays.API().CreateAccount(t.Context(), kept)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		keptCursor, erasedCursor := relays.GetLastCursor(kept), relays.GetLastCursor(erased)
 		relays.Stop(0)
-		requireNoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.RemoveAll(directory))
 		_, err = relay.Restore(t.Context(), directory, bytes.NewReader(archive.Bytes()))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		relays.Restart(0)
 		sendMail()
 		relays.WaitUntil("the kept account has the mail", func() bool { return len(relays.FetchMail(kept)) == 1 })
@@ -42,7 +44,7 @@ func TestRestoreReusesNoUIDAndKeepsChatForErasedAccounts(t *testing.T) {
 			return len(relays.FetchMail(erased)) == 1
 		})
 		after, err := relays.API().CreateAccount(t.Context(), kept)
-		if requireNoError(t, err); after.Epoch == before.Epoch {
+		if require.NoError(t, err); after.Epoch == before.Epoch {
 			t.Errorf("epoch is still %q", after.Epoch)
 		}
 		if next := relays.GetLastCursor(kept); next.UIDValidity != keptCursor.UIDValidity || next.UID <= keptCursor.UID {
@@ -95,11 +97,11 @@ func TestRestoreContinuesAboveTheSkipsOfOtherLosses(t *testing.T) {
 	restore := backUpRelay(t, relays)
 	relays.Stop(0)
 	database, err := store.Open(filepath.Join(directory, "store"), store.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for range 2 { // as after damage to the log, or `node detach`
-		requireNoError(t, database.Update(t.Context(), mailbox.BeginEpoch))
+		require.NoError(t, database.Update(t.Context(), mailbox.BeginEpoch))
 	}
-	requireNoError(t, database.Close())
+	require.NoError(t, database.Close())
 	relays.Restart(0)
 	requireCursorContinues(t, relays, alice, func() { restore(filepath.Dir(directory)) })
 }
@@ -108,8 +110,8 @@ func TestRelayRecordsItsSkipInTheHistoryDirectory(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	historyDirectory := relays.Config(0).Directory + "-history"
-	requireNoError(t, os.Mkdir(historyDirectory, 0o700))
+	require.NoError(t, os.Mkdir(historyDirectory, 0o700))
 	backUpRelay(t, relays)()
 	_, err := os.Stat(filepath.Join(historyDirectory, "vostok-restored-relay1.test"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

@@ -3,6 +3,8 @@ package relay_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay/relaytest"
@@ -13,9 +15,9 @@ func TestRepeatedStopReactivatesAnAddressThatARevivedDrainHasRetired(t *testing.
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	owner, sender := relays.CreateAccount(0), relays.CreateAccount(1)
 	_, err := relays.API().PutDrain(t.Context(), owner, api.DrainRequest{ForwardTo: []address.Address{sender.Address}, Version: 2})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	restore := backUpRelay(t, relays)
-	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 3))
+	require.NoError(t, relays.API().DeleteDrain(t.Context(), owner, 3))
 	restore()
 	relays.Clock().Jump(31 * day)
 	relays.WaitUntil("the address is retired", func() bool { return relays.GetStatus(0).RetiredAddresses == 1 })
@@ -25,8 +27,8 @@ func TestRepeatedStopReactivatesAnAddressThatARevivedDrainHasRetired(t *testing.
 			t.Fatalf("DeleteDrain with version %d returned %v, expected retired", version, err)
 		}
 	}
-	requireNoError(t, relays.API().DeleteDrain(t.Context(), owner, 3))
-	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), owner.Address))
+	require.NoError(t, relays.API().DeleteDrain(t.Context(), owner, 3))
+	require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), owner.Address))
 	relays.WaitUntil("the mailbox has the message", func() bool { return len(relays.FetchMail(owner)) == 1 })
 	if status := relays.GetStatus(0); status.RetiredAddresses != 0 || status.Drains != 0 {
 		t.Errorf("the relay has %d retired addresses and %d drains, expected 0 and 0", status.RetiredAddresses, status.Drains)

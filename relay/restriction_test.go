@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/drainorder"
@@ -15,7 +17,7 @@ import (
 func applyAccountAction(t *testing.T, relays *relaytest.Network, action relay.AccountAction, login api.Credentials) relay.AccountInfo {
 	t.Helper()
 	info, err := relays.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Action: action, Address: login.Address.String()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return info
 }
 
@@ -25,10 +27,10 @@ func TestSuspendedAccountCannotOrderADrain(t *testing.T) {
 	suspended, target := api.Credentials{Address: "suspended@relay1.test", Password: "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"}, relays.CreateAccount(1)
 	relays.FetchMail(suspended)
 	field, err := drainorder.FormatField(suspended, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for expectedCount, action := range []relay.AccountAction{relay.AccountSuspend, relay.AccountResume} {
 		applyAccountAction(t, relays, action, suspended)
-		requireNoError(t, relays.SubmitMail(target, slices.Concat(field, relaytest.NewMail(t, target.Address)), suspended.Address))
+		require.NoError(t, relays.SubmitMail(target, slices.Concat(field, relaytest.NewMail(t, target.Address)), suspended.Address))
 		relays.WaitUntilSettled()
 		if info := applyAccountAction(t, relays, relay.AccountShow, suspended); len(info.ForwardTo) != expectedCount {
 			t.Fatalf("after %s, the drain has the targets %v, expected %d", action, info.ForwardTo, expectedCount)
@@ -41,7 +43,7 @@ func TestBanStopsQueuedMailAndForwards(t *testing.T) {
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	bystander, target := relays.CreateAccount(0), relays.CreateAccount(1)
 	submitChat := func(from, to api.Credentials) {
-		requireNoError(t, relays.SubmitMail(from, relaytest.NewMail(t, from.Address), to.Address))
+		require.NoError(t, relays.SubmitMail(from, relaytest.NewMail(t, from.Address), to.Address))
 	}
 	applyAccountAction(t, relays, relay.AccountBan, bystander)
 	applyAccountAction(t, relays, relay.AccountResume, bystander)
@@ -49,7 +51,7 @@ func TestBanStopsQueuedMailAndForwards(t *testing.T) {
 	for _, action := range []relay.AccountAction{relay.AccountBan, relay.AccountDelete} {
 		login := relays.CreateAccount(0)
 		_, err := relays.API().PutDrain(t.Context(), login, api.DrainRequest{ForwardTo: []address.Address{target.Address}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		submitChat(login, target)
 		submitChat(bystander, target)
 		submitChat(bystander, login)

@@ -14,26 +14,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected one with %q", err, expected)
-	}
-}
 
 func TestSeededAccountsKeepTheirPasswords(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
@@ -42,14 +30,14 @@ func TestSeededAccountsKeepTheirPasswords(t *testing.T) {
 	for index := range 10001 {
 		accounts = append(accounts, relay.Credentials{Address: fmt.Sprintf("user%d@relay1.test", index), Password: fmt.Sprintf("%032d", index)})
 	}
-	requireNoError(t, relay.Seed(t.Context(), relays.Config(0), slices.Values(accounts)))
-	requireErrorText(t, relay.Seed(t.Context(), relays.Config(0), slices.Values(accounts[:1])), "user0@relay1.test")
+	require.NoError(t, relay.Seed(t.Context(), relays.Config(0), slices.Values(accounts)))
+	require.ErrorContains(t, relay.Seed(t.Context(), relays.Config(0), slices.Values(accounts[:1])), "user0@relay1.test")
 	relays.Restart(0)
 	for _, seeded := range []relay.Credentials{accounts[0], accounts[10000]} {
 		_, err := relays.API().CreateAccount(t.Context(), api.Credentials{Address: address.Address(seeded.Address), Password: "x" + seeded.Password})
-		requireErrorText(t, err, "wrong password")
+		require.ErrorContains(t, err, "wrong password")
 		_, err = relays.API().CreateAccount(t.Context(), api.Credentials{Address: address.Address(seeded.Address), Password: seeded.Password})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -58,17 +46,17 @@ func TestAdminSocketAnswersOnlyWhileRelayRuns(t *testing.T) {
 	relays.Stop(0)
 	config := relays.Config(0)
 	longDirectory := filepath.Join(t.TempDir(), strings.Repeat("d", 120))
-	requireNoError(t, os.Rename(config.Directory, longDirectory))
+	require.NoError(t, os.Rename(config.Directory, longDirectory))
 	config.Directory = longDirectory
 	if _, err := relay.GetStatus(t.Context(), longDirectory); !errors.Is(err, relay.ErrNotRunning) {
 		t.Fatalf("GetStatus returned %v, expected ErrNotRunning", err)
 	}
 	running, err := relay.Start(t.Context(), config, relay.Options{Network: relays.Network()})
-	requireNoError(t, err)
-	defer func() { requireNoError(t, running.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, running.Close()) }()
 
 	_, err = relay.Start(t.Context(), config, relay.Options{Network: relays.Network()})
-	requireErrorText(t, err, "lock")
+	require.ErrorContains(t, err, "lock")
 	if status, err := relay.GetStatus(t.Context(), longDirectory); err != nil || status.Domain != config.Domain {
 		t.Fatalf("GetStatus returned %+v, %v; expected the status of %s", status, err, config.Domain)
 	}
@@ -80,7 +68,7 @@ func TestStartRefusesStoreOfAnotherDomain(t *testing.T) {
 	config := relays.Config(0)
 	config.Domain = "other.test"
 	_, err := relay.Start(t.Context(), config, relay.Options{Network: relays.Network()})
-	requireErrorText(t, err, "belongs to relay1.test")
+	require.ErrorContains(t, err, "belongs to relay1.test")
 }
 
 // lockedBuffer is a log destination that the test reads while relays write.
@@ -111,7 +99,7 @@ func TestRestartsNeitherLoseNorRepeatUpdates(t *testing.T) {
 	})
 	oldMailbox, newMailbox := relays.CreateAccount(0), relays.CreateAccount(1)
 	_, err := relays.API().PutDrain(t.Context(), oldMailbox, api.DrainRequest{ForwardTo: []address.Address{newMailbox.Address}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	contact := relays.CreateAccount(2)
 
 	random := rand.New(rand.NewPCG(1, 2))
@@ -120,7 +108,7 @@ func TestRestartsNeitherLoseNorRepeatUpdates(t *testing.T) {
 		hold := time.Duration(random.IntN(2)) * time.Minute
 		upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion, hold, oldMailbox.Address, contact.Address)
 		_, err := relays.API().PutUpload(t.Context(), mover, upload)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		relays.Clock().Jump(time.Minute)
 		time.Sleep(time.Duration(random.IntN(10_000)) * time.Microsecond)
 		relays.Restart(random.IntN(relayCount))

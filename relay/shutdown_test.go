@@ -14,6 +14,7 @@ import (
 	"time"
 
 	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -35,7 +36,7 @@ func seedAccounts(t *testing.T, relays *relaytest.Network, accountCount int) (lo
 		logins, accounts = append(logins, login), append(accounts, relay.Credentials{Address: login.Address.String(), Password: login.Password})
 	}
 	relays.Stop(0)
-	requireNoError(t, relay.Seed(t.Context(), relays.Config(0), slices.Values(accounts)))
+	require.NoError(t, relay.Seed(t.Context(), relays.Config(0), slices.Values(accounts)))
 	relays.Restart(0)
 	return logins
 }
@@ -46,12 +47,12 @@ func TestShutdownClosesSignUpsAndTellsEveryAccountOnce(t *testing.T) {
 	logins, directory := seedAccounts(t, relays, 512), relays.Config(0).Directory
 	moved := relays.CreateAccount(1)
 	_, err := relays.API().PutDrain(t.Context(), logins[0], api.DrainRequest{ForwardTo: []address.Address{moved.Address}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := &relay.ShutdownNotice{Date: relays.Clock().Now().Add(40 * day).UTC().Truncate(day), SuggestedRelays: []string{"relay2.test"}}
 	published, start := *expected, relays.Clock().Now().Truncate(time.Second)
 	for range 2 {
 		result, err := relay.SetShutdown(t.Context(), directory, &relay.ShutdownNotice{Date: expected.Date, SuggestedRelays: []string{"https://Relay2.test/"}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		published.AnnouncedAt, published.Weights = cmp.Or(published.AnnouncedAt, result.Notice.AnnouncedAt), result.Notice.Weights
 		if result.Warnings != nil || !reflect.DeepEqual(result.Notice, &published) || published.AnnouncedAt.Before(start) || published.Weights["relay2.test"] == 0 {
 			t.Fatalf("SetShutdown returned %+v and %q; expected %+v, with a weight and the time of the first call", result.Notice, result.Warnings, published)
@@ -64,14 +65,14 @@ func TestShutdownClosesSignUpsAndTellsEveryAccountOnce(t *testing.T) {
 	}
 	newcomer := api.Credentials{Address: "newcomer@relay1.test", Password: logins[0].Password}
 	_, err = relays.API().CreateAccount(t.Context(), newcomer)
-	requireErrorText(t, err, "shuts down on "+expected.Date.Format(time.DateOnly))
+	require.ErrorContains(t, err, "shuts down on "+expected.Date.Format(time.DateOnly))
 	relays.WaitUntilSettled()
 
 	_, err = relay.SetShutdown(t.Context(), directory, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntilSettled()
 	_, err = relays.API().CreateAccount(t.Context(), newcomer)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, login := range logins {
 		var notices []*relay.ShutdownNotice
 		for _, raw := range relays.FetchMail(login) {
@@ -95,11 +96,11 @@ func TestShutdownWarnsAndRefuses(t *testing.T) {
 		return relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: relays.Clock().Now().Add(remaining), SuggestedRelays: suggested})
 	}
 	_, err := setShutdown(-day)
-	requireErrorText(t, err, "not in the future")
+	require.ErrorContains(t, err, "not in the future")
 	_, err = setShutdown(40*day, "relay1.test")
-	requireErrorText(t, err, "the relay that shuts down")
+	require.ErrorContains(t, err, "the relay that shuts down")
 	result, err := setShutdown(10*day, "relay2.test", "unknown.test")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, expected := range []string{"10.0 days, less than a full drain of 30d", "relay2.test accepts no new accounts", "relay unknown.test"} {
 		if !strings.Contains(strings.Join(result.Warnings, "\n"), expected) {
 			t.Errorf("warnings are %q, expected one with %q", result.Warnings, expected)
@@ -112,10 +113,10 @@ func TestOperatorForwardDrainsAnAddress(t *testing.T) {
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	old, current, directory := relays.CreateAccount(0), relays.CreateAccount(1), relays.Config(0).Directory
 	sendMail := func() {
-		requireNoError(t, relays.SubmitMail(current, relaytest.NewMail(t, current.Address), old.Address))
+		require.NoError(t, relays.SubmitMail(current, relaytest.NewMail(t, current.Address), old.Address))
 	}
 	_, err := relay.SetForward(t.Context(), directory, relay.Forward{Address: "unknown@relay1.test", ForwardTo: []string{current.Address.String()}})
-	requireErrorText(t, err, "no such account")
+	require.ErrorContains(t, err, "no such account")
 
 	sendMail()
 	result, err := relay.SetForward(t.Context(), directory, relay.Forward{Address: strings.ToUpper(old.Address.String()), ForwardTo: []string{current.Address.String()}})
@@ -125,7 +126,7 @@ func TestOperatorForwardDrainsAnAddress(t *testing.T) {
 	sendMail()
 	relays.WaitUntilSettled()
 	_, err = relay.SetForward(t.Context(), directory, relay.Forward{Address: old.Address.String()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sendMail()
 	relays.WaitUntilSettled()
 	if oldCount, currentCount := len(relays.FetchMail(old)), len(relays.FetchMail(current)); oldCount != 3 || currentCount != 2 {
@@ -143,20 +144,20 @@ func TestEverySubscriberGetsOneEncryptedNotice(t *testing.T) {
 		return pgpmime.Message{From: login.Address, MessageID: pgpmime.NewMessageID(), Date: time.Now(), Headers: map[string]string{"Secure-Join": step}}
 	}
 	request, err := pgpmime.EncryptWithPassword(subscriber.Identity, subscriber.Certificate, []byte("any"), buildStep(logins[0], "vc-request-pubkey"))
-	requireNoError(t, err)
-	requireNoError(t, relays.SubmitMail(logins[0], request, postmaster))
+	require.NoError(t, err)
+	require.NoError(t, relays.SubmitMail(logins[0], request, postmaster))
 	relays.WaitUntilSettled()
 	relayCertificate := readRelayCertificate(t, relays, relays.FetchMail(logins[0])[0])
 	for _, login := range logins {
 		for _, step := range []string{"unknown", "vc-request-with-auth"} {
 			request, err := pgpmime.Encrypt(subscriber.Identity, subscriber.Certificate, []*cert.Certificate{relayCertificate}, buildStep(login, step))
-			requireNoError(t, err)
-			requireNoError(t, relays.SubmitMail(login, request, postmaster))
+			require.NoError(t, err)
+			require.NoError(t, relays.SubmitMail(login, request, postmaster))
 		}
 	}
 	shutdown := &relay.ShutdownNotice{Date: relays.Clock().Now().Add(40 * day)}
 	_, err = relays.Server(0).SetShutdown(t.Context(), shutdown)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntilSettled()
 	for _, login := range logins {
 		var texts []string
@@ -180,18 +181,18 @@ func readRelayCertificate(t *testing.T, relays *relaytest.Network, answer []byte
 	t.Helper()
 	fingerprint := strings.TrimPrefix(relays.FetchSubscriptionLink(0), "openpgp4fpr:")[:40]
 	keyPackets, payload, err := pgpmime.SplitPackets(answer)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	getPassword := func([]openpgp.Key, bool) ([]byte, error) {
 		return []byte("securejoin/" + fingerprint + "/relay-notices"), nil
 	}
 	message, err := openpgp.ReadMessage(bytes.NewReader(append(keyPackets[0], payload...)), openpgp.EntityList{}, getPassword, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := mail.ReadMessage(message.UnverifiedBody)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, keyData, _ := strings.Cut(content.Header.Get("Autocrypt"), "keydata=")
 	encoded, err := base64.StdEncoding.DecodeString(strings.ReplaceAll(keyData, " ", ""))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := cert.Parse(encoded)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return certificate
 }

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/pgpmime"
@@ -47,25 +48,25 @@ func (c slowConnection) Write(data []byte) (int, error) {
 // The relay's only network has no other relay.
 func startRelayOnSlowLinks(t *testing.T) (dial func(network.Service) net.Conn) {
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	initOptions := relay.InitOptions{Domain: "relay1.test"}
 	initOptions.CertificatePEM, initOptions.KeyPEM, err = authority.Issue(initOptions.Domain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config, err := relay.Init(filepath.Join(t.TempDir(), "relay"), initOptions)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file := network.File{CAFile: filepath.Join(t.TempDir(), "ca.pem")}
-	requireNoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
+	require.NoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
 	options := relay.Options{FS: vfs.NewMem(), DisableAdminSocket: true, Listeners: map[network.Service]net.Listener{}}
 	options.Network, err = network.FromFile(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	queues := map[network.Service]*listener.Queue{}
 	for _, service := range network.Services() {
 		queues[service] = listener.NewQueue(&net.TCPAddr{})
 		options.Listeners[service] = queues[service].Attach()
 	}
 	relay, err := relay.Start(context.Background(), config, options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, relay.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, relay.Close()) })
 	return func(service network.Service) net.Conn {
 		local, remote := net.Pipe()
 		t.Cleanup(func() { local.Close() })

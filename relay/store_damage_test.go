@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/relay"
@@ -18,7 +20,7 @@ import (
 func submitMails(t *testing.T, relays *relaytest.Network, login api.Credentials, count int) (mails [][]byte) {
 	for range count {
 		mails = append(mails, relaytest.NewMail(t, login.Address))
-		requireNoError(t, relays.SubmitMail(login, mails[len(mails)-1], login.Address))
+		require.NoError(t, relays.SubmitMail(login, mails[len(mails)-1], login.Address))
 	}
 	return mails
 }
@@ -26,10 +28,10 @@ func submitMails(t *testing.T, relays *relaytest.Network, login api.Credentials,
 // findStoredMail returns the file that holds the middle of mail, and its offset there.
 func findStoredMail(t *testing.T, directory string, mail []byte) (path string, content []byte, offset int) {
 	paths, err := filepath.Glob(filepath.Join(directory, "store", "segments", "*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path = range paths {
 		content, err = os.ReadFile(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if offset = bytes.Index(content, mail[len(mail)*3/4:][:32]); offset >= 0 {
 			return path, content, offset
 		}
@@ -46,7 +48,7 @@ func TestDamagedMessageIsReportedAndStopsBackupsUntilAccepted(t *testing.T) {
 	relays.Stop(0)
 	path, content, offset := findStoredMail(t, directory, mails[1])
 	content[offset] ^= 1
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	if _, err := relay.Backup(t.Context(), directory, io.Discard); !errors.Is(err, store.ErrCorrupt) {
 		t.Errorf("the backup of a stopped relay returned %v, expected ErrCorrupt", err)
 	}
@@ -60,9 +62,9 @@ func TestDamagedMessageIsReportedAndStopsBackupsUntilAccepted(t *testing.T) {
 	}
 	var archive bytes.Buffer
 	_, err := relay.Backup(t.Context(), directory, &archive)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = relay.Restore(t.Context(), t.TempDir(), &archive)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	fetched := relays.FetchMail(login)
 	if after := relays.GetLastCursor(login); len(fetched) != len(mails) || after != before {
 		t.Fatalf("the mailbox has %d messages up to %+v, expected %d up to %+v", len(fetched), after, len(mails), before)
@@ -80,17 +82,17 @@ func TestLostEndOfLogReusesNoUIDAndGivesAwayNoAddress(t *testing.T) {
 	relays.Stop(0)
 	// The rows as of this stop and the later log are what a crash leaves.
 	crashed := t.TempDir()
-	requireNoError(t, os.CopyFS(crashed, os.DirFS(filepath.Join(directory, "store"))))
+	require.NoError(t, os.CopyFS(crashed, os.DirFS(filepath.Join(directory, "store"))))
 	relays.Restart(0)
 	mails, lostLogin := submitMails(t, relays, login, 10), relays.CreateAccount(0)
 	before := relays.GetLastCursor(login)
 	relays.Stop(0)
 	for _, name := range []string{"HEAD", "segments"} {
-		requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(crashed, name)), os.Rename(filepath.Join(directory, "store", name), filepath.Join(crashed, name))))
+		require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(crashed, name)), os.Rename(filepath.Join(directory, "store", name), filepath.Join(crashed, name))))
 	}
-	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "store")), os.Rename(crashed, filepath.Join(directory, "store"))))
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "store")), os.Rename(crashed, filepath.Join(directory, "store"))))
 	path, _, offset := findStoredMail(t, directory, mails[5])
-	requireNoError(t, os.Truncate(path, int64(offset)))
+	require.NoError(t, os.Truncate(path, int64(offset)))
 
 	relays.Restart(0)
 	if problems := relays.Server(0).ListDamage(t.Context()); len(problems) != 1 || !strings.Contains(problems[0], "were lost") {
@@ -108,7 +110,7 @@ func TestLostEndOfLogReusesNoUIDAndGivesAwayNoAddress(t *testing.T) {
 		t.Errorf("the relay gave %s to another password", lostLogin.Address)
 	}
 	_, err := relays.Server(0).AcceptDamage(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.CreateAccount(0)
 }
 
@@ -117,13 +119,13 @@ func TestRelayDoesNotStartWithoutItsStore(t *testing.T) {
 	login, directory := relays.CreateAccount(0), filepath.Join(relays.Config(0).Directory, "store")
 	submitMails(t, relays, login, 1)
 	relays.Stop(0)
-	requireNoError(t, os.Rename(directory, directory+".unmounted"))
+	require.NoError(t, os.Rename(directory, directory+".unmounted"))
 	for range 2 { // The first attempt leaves an empty directory, as a mount point is.
 		if _, err := relay.Start(t.Context(), relays.Config(0), relay.Options{}); !errors.Is(err, store.ErrCorrupt) || !strings.Contains(err.Error(), relay.StoreMarkerName) {
 			t.Fatalf("Start returned %v, expected ErrCorrupt with the way out", err)
 		}
 	}
-	requireNoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".unmounted", directory)))
+	require.NoError(t, errors.Join(os.RemoveAll(directory), os.Rename(directory+".unmounted", directory)))
 	relays.Restart(0)
 	if count := len(relays.FetchMail(login)); count != 1 {
 		t.Fatalf("the mailbox has %d messages, expected 1", count)

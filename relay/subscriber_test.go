@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert"
@@ -24,8 +26,8 @@ func TestOnlyAKeyThatHoldsTheMailboxStartsItsDrain(t *testing.T) {
 	ownerKey, strangerKey := certtest.NewUser(t, old.Address), certtest.NewUser(t, stranger.Address)
 	request, err := pgpmime.EncryptWithPassword(strangerKey.Identity, strangerKey.Certificate, []byte("any"),
 		pgpmime.Message{From: stranger.Address, MessageID: pgpmime.NewMessageID(), Date: time.Now()})
-	requireNoError(t, err)
-	requireNoError(t, relays.SubmitMail(stranger, request, notice.Sender("relay1.test")))
+	require.NoError(t, err)
+	require.NoError(t, relays.SubmitMail(stranger, request, notice.Sender("relay1.test")))
 	relays.WaitUntil("the postmaster answers another relay", func() bool { return len(relays.FetchMail(stranger)) == 1 })
 	postmaster := readRelayCertificate(t, relays, relays.FetchMail(stranger)[0])
 	sendList := func(login api.Credentials, key certtest.User, version uint32, inReplyTo string, addresses ...address.Address) {
@@ -37,7 +39,7 @@ func TestOnlyAKeyThatHoldsTheMailboxStartsItsDrain(t *testing.T) {
 		sendList(login, key, 1, subscriptionRequest, login.Address, old.Address)
 		relays.WaitUntil("the challenge is in the old mailbox", func() bool { return len(relays.FetchMail(old)) > count })
 		challenge, err := mail.ReadMessage(bytes.NewReader(relays.FetchMail(old)[count]))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return strings.Trim(challenge.Header.Get("Message-ID"), "<>")
 	}
 

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -18,7 +20,7 @@ import (
 
 func listenOnLoopback(t *testing.T) net.Listener {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	return socket
 }
@@ -58,7 +60,7 @@ func TestThreeNodesShareAndRenewAnACMECertificate(t *testing.T) {
 		Domain: "relay1.test", Listen: relay.ListenConfig{SMTP: anyPort, Submission: anyPort, IMAP: anyPort, HTTPS: anyPort},
 		Configure: func(config *relay.Config) { config.TLS = authority.settings },
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var sockets [relay.NodeCount]net.Listener
 	var addresses [relay.NodeCount]string
 	for index := range sockets {
@@ -66,21 +68,21 @@ func TestThreeNodesShareAndRenewAnACMECertificate(t *testing.T) {
 		addresses[index] = sockets[index].Addr().String()
 	}
 	joinFiles, err := relay.Grow(t.Context(), first.Directory, addresses)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var nodes []*relay.Server
 	startNode := func(config relay.Config) {
 		node, err := relay.Start(t.Context(), config, relay.Options{
 			Network: trustAuthority(relays.Network(), authority), ClusterListener: sockets[len(nodes)], Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
 		})
-		requireNoError(t, err)
-		t.Cleanup(func() { requireNoError(t, node.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, node.Close()) })
 		nodes = append(nodes, node)
 	}
 	startNode(first)
-	requireNoError(t, os.Remove(authority.settings.ACMECAFile)) // Other machines do not have it.
+	require.NoError(t, os.Remove(authority.settings.ACMECAFile)) // Other machines do not have it.
 	for _, file := range joinFiles {
 		config, err := relay.Join(t.TempDir(), file, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		startNode(config)
 	}
 	var running atomic.Pointer[[]*relay.Server]
@@ -105,7 +107,7 @@ func TestThreeNodesShareAndRenewAnACMECertificate(t *testing.T) {
 	})
 	leaderIndex := slices.IndexFunc(nodes, isLeader)
 	running.Store(new(slices.Delete(slices.Clone(nodes), leaderIndex, leaderIndex+1)))
-	requireNoError(t, nodes[leaderIndex].Close())
+	require.NoError(t, nodes[leaderIndex].Close())
 	// The first may be the stored certificate; the second is then the new leader's.
 	if renewed := waitForSerial(waitForSerial("")); renewed == issued {
 		t.Errorf("certificate is still %s", issued)

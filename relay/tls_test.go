@@ -23,6 +23,7 @@ import (
 	"github.com/letsencrypt/pebble/v2/va"
 	"github.com/letsencrypt/pebble/v2/wfe"
 	"github.com/miekg/dns"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/store"
@@ -34,7 +35,7 @@ import (
 // startResolver returns the address of a DNS server that maps every name to loopback.
 func startResolver(t *testing.T) string {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	go dns.ActivateAndServe(socket, nil, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) { //nolint:errcheck // It ends with the socket.
 		reply := new(dns.Msg).SetReply(query)
@@ -80,7 +81,7 @@ func startAuthority(t *testing.T, validity time.Duration, challengePort int) acm
 	authority.roots.AddCert(issuer.GetRootCert(0).Cert)
 	authority.settings = relay.TLSConfig{ACMEDirectory: authority.server.URL + wfe.DirectoryPath, ACMECAFile: filepath.Join(t.TempDir(), "acme.pem")}
 	rootsPEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authority.server.Certificate().Raw})
-	requireNoError(t, os.WriteFile(authority.settings.ACMECAFile, rootsPEM, 0o600))
+	require.NoError(t, os.WriteFile(authority.settings.ACMECAFile, rootsPEM, 0o600))
 	return authority
 }
 
@@ -161,7 +162,7 @@ func TestPublicAuthorityIsRefusedOnLocalNetwork(t *testing.T) {
 	config := relays.Config(0)
 	config.TLS.ACMEDirectory = "https://127.0.0.1:" + strconv.Itoa(relays.Addr(0, network.HTTPS).Port)
 	_, err := relay.Start(t.Context(), config, relay.Options{Network: relays.Network()})
-	requireErrorText(t, err, "local network")
+	require.ErrorContains(t, err, "local network")
 }
 
 // certmagic stores a renewed key before its certificate.
@@ -171,8 +172,8 @@ func TestPowerLossDuringACMERenewal(t *testing.T) {
 	test.Stop(0)
 	_, otherKey := issueCertificate(t, nil, "relay1.test")
 	database, err := store.Open(filepath.Join(test.Config(0).Directory, "store"), store.Options{})
-	requireNoError(t, err)
-	requireNoError(t, database.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, err)
+	require.NoError(t, database.Update(t.Context(), func(tx *store.Tx) error {
 		var keyRow []byte
 		table := store.NewKey(store.TableCertificate)
 		err := tx.Scan(table, table.End(), func(key, _ []byte) (bool, error) {
@@ -184,7 +185,7 @@ func TestPowerLossDuringACMERenewal(t *testing.T) {
 		tx.Set(keyRow, store.NewEncoder(1).PutTime(time.Now()).PutBytes(otherKey).Bytes())
 		return err
 	}))
-	requireNoError(t, database.Close())
+	require.NoError(t, database.Close())
 	test.Restart(0)
 	if fetchSerial(test.Network, network.IMAP, test.roots) == "" {
 		t.Error("the relay serves no valid certificate after the restart")
@@ -197,16 +198,16 @@ func issueCertificate(t *testing.T, authority *testnet.Authority, domain string)
 	var err error
 	if authority == nil {
 		authority, err = testnet.NewAuthority()
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	certificatePEM, keyPEM, err = authority.Issue(domain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return certificatePEM, keyPEM
 }
 
 func writeCertificate(t *testing.T, config relay.Config, certificatePEM, keyPEM []byte) {
-	requireNoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.CertificateFile), certificatePEM, 0o600))
-	requireNoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.KeyFile), keyPEM, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.CertificateFile), certificatePEM, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(config.Directory, config.TLS.KeyFile), keyPEM, 0o600))
 }
 
 func TestOnlyAWorkingCertificateReplacesAWorkingOne(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapclient"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -41,13 +42,13 @@ func startClosingNetwork(t *testing.T, remaining time.Duration) closingNetwork {
 
 func (n closingNetwork) announceShutdown(remaining time.Duration) {
 	_, err := n.Server(0).SetShutdown(n.t.Context(), &relay.ShutdownNotice{Date: n.Clock().Now().Add(remaining)})
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	n.WaitUntilSettled()
 }
 
 func (n closingNetwork) submitChat(from api.Credentials) []byte {
 	message := relaytest.NewMail(n.t, from.Address)
-	requireNoError(n.t, n.SubmitMail(from, message, n.owner.Address))
+	require.NoError(n.t, n.SubmitMail(from, message, n.owner.Address))
 	return message
 }
 
@@ -75,15 +76,15 @@ func (n closingNetwork) fetchAndLogOut(specifier imap.PartSpecifier) {
 
 func (n closingNetwork) fetchSection(section imap.FetchItemBodySection) {
 	connection, err := n.Network.Network().DialTLS(n.t.Context(), n.Domain(0), network.IMAP)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	defer connection.Close()
 	session := imapclient.New(connection, nil)
-	requireNoError(n.t, session.Login(n.owner.Address.String(), n.owner.Password).Wait())
+	require.NoError(n.t, session.Login(n.owner.Address.String(), n.owner.Password).Wait())
 	_, err = session.Select("INBOX", nil).Wait()
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	sections := []*imap.FetchItemBodySection{&section}
-	requireNoError(n.t, session.Fetch(imap.UIDSet{{Start: 1}}, &imap.FetchOptions{BodySection: sections}).Close())
-	requireNoError(n.t, session.Logout().Wait())
+	require.NoError(n.t, session.Fetch(imap.UIDSet{{Start: 1}}, &imap.FetchOptions{BodySection: sections}).Close())
+	require.NoError(n.t, session.Logout().Wait())
 }
 
 func (n closingNetwork) switchToMinimalRelay() relay.MinimizeSummary {
@@ -94,9 +95,9 @@ func (n closingNetwork) minimizeAndSwitch(options relay.MinimizeOptions) relay.M
 	n.Stop(0)
 	target := filepath.Join(n.Config(0).Directory, "minimal")
 	summary, err := relay.Minimize(n.t.Context(), n.Config(0).Directory, target, options)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	loaded, err := relay.LoadConfig(target)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	n.Reconfigure(0, func(config *relay.Config) { *config = loaded })
 	return summary
 }
@@ -133,7 +134,7 @@ func TestOnlyADownloadCountsAsAFetch(t *testing.T) {
 func TestMinimalRelayKeepsChatUntilEveryDeviceHasIt(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	acknowledgeOnPhone := func(siblings ...api.ID) {
-		requireNoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner), siblings...))
+		require.NoError(t, n.API().PutDevice(t.Context(), n.owner, "the-phone", n.GetLastCursor(n.owner), siblings...))
 	}
 	received, written := n.submitChat(n.sender), n.submitChat(n.owner)
 	n.WaitUntilSettled()
@@ -150,7 +151,7 @@ func TestMinimalRelayKeepsChatUntilEveryDeviceHasIt(t *testing.T) {
 func TestMinimalRelayKeepsForwardedChat(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	_, err := n.Server(0).SetForward(t.Context(), relay.Forward{Address: n.owner.Address.String(), ForwardTo: []string{n.CreateAccount(1).Address.String()}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	message := n.submitChat(n.sender)
 	n.WaitUntilSettled()
 	if summary := n.switchToMinimalRelay(); !n.containsMail(message) {
@@ -161,16 +162,16 @@ func TestMinimalRelayKeepsForwardedChat(t *testing.T) {
 func TestMinimizeContinuesAfterALargeDamagedMessage(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	large := newLargeMail(t, n.sender.Address)
-	requireNoError(t, n.SubmitMail(n.sender, large, n.owner.Address))
+	require.NoError(t, n.SubmitMail(n.sender, large, n.owner.Address))
 	intact := n.submitChat(n.sender)
 	n.WaitUntilSettled()
 	n.Stop(0)
 	paths, err := filepath.Glob(filepath.Join(n.Config(0).Directory, "store", "segments", "*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(path, bytes.ReplaceAll(content, large[len(large)/2:][:32], make([]byte, 32)), 0o600))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, large[len(large)/2:][:32], make([]byte, 32)), 0o600))
 	}
 	if summary := n.switchToMinimalRelay(); summary.Messages != 2 || !n.containsMail(intact) || n.containsMail(large) {
 		t.Errorf("the summary is %+v, expected the intact message and a notice", summary)
@@ -181,7 +182,7 @@ func TestVerdictCountsTheWeekFromTheLastLogin(t *testing.T) {
 	n := startClosingNetwork(t, day)
 	n.Clock().Jump(20 * time.Hour)
 	_, err := n.API().CreateAccount(t.Context(), n.owner)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.Clock().Jump(7*day - time.Hour)
 	for range 2 {
 		if n.getFullStatus().Verdict.IsSafeToStop {
@@ -215,7 +216,7 @@ func TestResumedAndNewAccountsGetTheNoticeOnce(t *testing.T) {
 	n := startClosingNetwork(t, 30*day)
 	manageAccount := func(action relay.AccountAction, login api.Credentials) (password string) {
 		info, err := n.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Action: action, Address: login.Address.String()})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return info.Password
 	}
 	countNotices := func(login api.Credentials) int {
@@ -243,6 +244,6 @@ func newLargeMail(t *testing.T, from address.Address) []byte {
 	_, _ = rand.Read(content) // It never fails.
 	message := pgpmime.Message{From: from, MessageID: pgpmime.NewMessageID(), Date: time.Now(), Text: hex.EncodeToString(content)}
 	raw, err := pgpmime.Encrypt(user.Identity, user.Certificate, []*cert.Certificate{user.Certificate}, message)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return raw
 }

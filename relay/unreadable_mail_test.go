@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
@@ -62,7 +63,7 @@ func TestUnreadableMessageBlocksNoMailAndReturns(t *testing.T) {
 			case "drained":
 				logins = append(logins, n.CreateAccount(1))
 				_, err := n.Server(0).SetForward(t.Context(), relay.Forward{Address: n.owner.Address.String(), ForwardTo: []string{logins[1].Address.String()}})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				n.WaitUntilSettled()
 				unreadablePath.Store("")
 			case "minimized":
@@ -70,7 +71,7 @@ func TestUnreadableMessageBlocksNoMailAndReturns(t *testing.T) {
 				n.switchToMinimalRelay()
 			case "abandoned":
 				_, err := n.Server(0).AcceptDamage(t.Context())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				isExpected = func(raw []byte) bool {
 					_, isDamage := notice.ParseDamage(n.Domain(0), raw)
 					return isDamage
@@ -94,23 +95,23 @@ func TestLastFetchWaitsForAQuarantinedMessage(t *testing.T) {
 	relays, unreadablePath := startRelaysWithReadFault(t)
 	createDevice := func() *client.Client {
 		device, err := client.Create(t.Context(), t.TempDir(), relays.Domain(0), client.Options{Network: relays.Network()})
-		requireNoError(t, err)
-		t.Cleanup(func() { requireNoError(t, device.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, device.Close()) })
 		return device
 	}
 	mover, sender, appLogin := createDevice(), createDevice(), relays.CreateAccount(0)
 	card, err := mover.ExportContact()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = sender.ImportContacts(bytes.NewReader(card))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = mover.Move(t.Context(), relays.Domain(1), client.MoveOptions{NoForward: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = relays.API().PutDrain(t.Context(), appLogin, api.DrainRequest{Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = sender.Send(t.Context(), mover.Fingerprint(), "during the drain")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	mail := relaytest.NewMail(t, appLogin.Address)
-	requireNoError(t, relays.SubmitMail(appLogin, mail, appLogin.Address))
+	require.NoError(t, relays.SubmitMail(appLogin, mail, appLogin.Address))
 	relays.WaitUntilSettled()
 	relays.Clock().Jump(32 * day)
 	relays.WaitUntil("both addresses are retired", func() bool { return relays.GetStatus(0).RetiredAddresses == 2 })
@@ -121,9 +122,9 @@ func TestLastFetchWaitsForAQuarantinedMessage(t *testing.T) {
 		t.Error("the FETCH that quarantined mail of a retired address succeeded")
 	}
 	syncAndCountMessages := func() int {
-		requireNoError(t, mover.Sync(t.Context()))
+		require.NoError(t, mover.Sync(t.Context()))
 		messages, err := mover.ListMessages(client.MessageQuery{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return len(messages)
 	}
 	for range 4 {

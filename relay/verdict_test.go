@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay"
@@ -43,7 +45,7 @@ func TestMailOfAnAbandonedAccountDelaysTheStopByAWeek(t *testing.T) {
 		t.Errorf("the note is %q, expected it to count 2 messages", note)
 	}
 	_, err := n.API().CreateAccount(t.Context(), n.owner)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.requireReasons("not moved: 1", "has not fetched: 2")
 }
 
@@ -51,13 +53,13 @@ func TestMinimalRelayCountsOnlyMoversAsMoved(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	stayed := api.Credentials{Address: "stayed@relay1.test"}
 	info, err := n.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountCreate, Address: stayed.Address.String()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	stayed.Password = info.Password
 	for _, login := range []api.Credentials{n.owner, stayed} {
 		_, err = n.API().PutDrain(t.Context(), login, api.DrainRequest{ForwardTo: []address.Address{n.sender.Address}, Version: 1})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
-	requireNoError(t, n.API().DeleteDrain(t.Context(), stayed, 2))
+	require.NoError(t, n.API().DeleteDrain(t.Context(), stayed, 2))
 	n.WaitUntilSettled()
 	n.switchToMinimalRelay()
 	if status := n.getFullStatus(); !status.IsMinimal || status.Census.MovedUsers != 1 || status.Census.ActiveUsers+status.Census.DormantUsers != 1 {
@@ -69,7 +71,7 @@ func TestDrainEndsNoLaterThanTheRelay(t *testing.T) {
 	n := startClosingNetwork(t, 3*day)
 	closingDate := n.GetStatus(0).Shutdown.Date
 	forward, err := n.Server(0).SetForward(t.Context(), relay.Forward{Address: n.owner.Address.String(), ForwardTo: []string{n.sender.Address.String()}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	info, err := n.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountShow, Address: n.owner.Address.String()})
 	if err != nil || !forward.EndsAt.Equal(closingDate) || !info.DrainEndsAt.Equal(closingDate) {
 		t.Errorf("the drain ends at %v and %v, with the error %v; expected %v", forward.EndsAt, info.DrainEndsAt, err, closingDate)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/admission"
@@ -45,7 +47,7 @@ func TestChosenNameKeepsItsPasswordAcrossARestore(t *testing.T) {
 	waitForCopies(relays)
 	restore()
 	_, err := relays.Server(0).SetSignUp(t.Context(), relay.SignUpSettings{Mode: admission.SignUpByInvitation})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	stranger := api.Credentials{Address: owner.Address, Password: owner.Password + "OTHER"}
 	// A login that meets no answer from the witness is refused too, since sign-up is closed.
 	waitWithRetries(relays, "the stranger's login has brought the account back", func() bool {
@@ -56,7 +58,7 @@ func TestChosenNameKeepsItsPasswordAcrossARestore(t *testing.T) {
 		return err == nil
 	})
 	_, err = relays.API().CreateAccount(t.Context(), owner)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestRestoredRelayRecoversTheStatesOfItsAddresses(t *testing.T) {
@@ -82,22 +84,22 @@ func checkRecoveryOfAddresses(t *testing.T, relays *relaytest.Network, saveDisk 
 	target, sender := relays.CreateAccount(1), relays.CreateAccount(1)
 	drain := api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1}
 	_, err := relays.API().PutDrain(t.Context(), returned, drain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	setForward := func(owner api.Credentials, forwardTo ...string) {
 		_, err := relays.Server(0).SetForward(t.Context(), relay.Forward{Address: owner.Address.String(), ForwardTo: forwardTo})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	setForward(unforwarded, target.Address.String())
 	restore := saveDisk()
 	_, err = relays.API().PutDrain(t.Context(), mover, drain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	setForward(forwarded, target.Address.String())
 	setForward(unforwarded)
-	requireNoError(t, relays.API().DeleteDrain(t.Context(), returned, 2))
+	require.NoError(t, relays.API().DeleteDrain(t.Context(), returned, 2))
 	waitForCopies(relays)
 	restore()
 	for _, recipient := range []api.Credentials{mover, forwarded} {
-		requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), recipient.Address))
+		require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), recipient.Address))
 	}
 	waitWithRetries(relays, "both messages are forwarded", func() bool { return len(relays.FetchMail(target)) == 2 })
 	for _, stopped := range []api.Credentials{returned, unforwarded} {
@@ -147,13 +149,13 @@ func TestRestoredRelayRecoversEachChangeOfItsOperator(t *testing.T) {
 	for index, test := range cases {
 		owners = append(owners, relays.CreateAccount(0))
 		for command := range strings.FieldsSeq(test.beforeBackup) {
-			requireNoError(t, run(owners[index], command))
+			require.NoError(t, run(owners[index], command))
 		}
 	}
 	restore := backUpRelay(t, relays)
 	for index, test := range cases {
 		for command := range strings.FieldsSeq(test.afterBackup) {
-			requireNoError(t, run(owners[index], command))
+			require.NoError(t, run(owners[index], command))
 		}
 	}
 	waitForCopies(relays)
@@ -171,10 +173,10 @@ func TestRestoredRelayForwardsForAnAccountThatIsNewerThanTheBackup(t *testing.T)
 	restore := backUpRelay(t, relays)
 	mover, target, sender := relays.CreateAccount(0), relays.CreateAccount(1), relays.CreateAccount(1)
 	_, err := relays.Server(0).SetForward(t.Context(), relay.Forward{Address: mover.Address.String(), ForwardTo: []string{target.Address.String()}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitForCopies(relays)
 	restore()
-	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), mover.Address))
+	require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), mover.Address))
 	waitWithRetries(relays, "the message is forwarded", func() bool { return len(relays.FetchMail(target)) == 1 })
 	if messages := relays.FetchMail(mover); len(messages) != 1 {
 		t.Errorf("the owner's login finds %d messages, expected 1", len(messages))
@@ -185,7 +187,7 @@ func TestRestoredRelayRecoversRestrictionsAndBansDeletedAccounts(t *testing.T) {
 	relays := startRelayWithCopies(t)
 	manageAccount := func(owner api.Credentials, action relay.AccountAction) string {
 		info, err := relays.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Address: owner.Address.String(), Action: action})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return info.State
 	}
 	suspended, banned, resumed, deleted := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(0)
@@ -211,12 +213,12 @@ func TestRestoredRelayRepeatsALookupThatNoWitnessHasAnswered(t *testing.T) {
 	restore := backUpRelay(t, relays)
 	mover, target := relays.CreateAccount(0), relays.CreateAccount(1)
 	_, err := relays.Server(0).SetForward(t.Context(), relay.Forward{Address: mover.Address.String(), ForwardTo: []string{target.Address.String()}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitForCopies(relays)
 	restore()
 	relays.Stop(1)
 	_, err = relays.API().CreateAccount(t.Context(), mover)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Restart(1)
 	waitWithRetries(relays, "the forward is back", func() bool { return len(getForwardTargets(t, relays, mover)) == 1 })
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/witness"
@@ -41,7 +43,7 @@ func startWitnessedRelay(t *testing.T) *witnessedRelay {
 // newClosedNodeNetwork lets a relay grow without ever reaching another node.
 func newClosedNodeNetwork(t *testing.T) (net.Listener, network.DialFunc) {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	return socket, func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
 }
@@ -59,18 +61,18 @@ func (r *witnessedRelay) waitForNextGeneration() {
 func (r *witnessedRelay) copyDirectory() (rollBack func()) {
 	directory, copied := r.Config(0).Directory, r.t.TempDir()
 	r.Stop(0)
-	requireNoError(r.t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copied, os.DirFS(directory))))
+	require.NoError(r.t, errors.Join(os.RemoveAll(filepath.Join(directory, "admin")), os.CopyFS(copied, os.DirFS(directory))))
 	r.Restart(0)
 	r.waitForNextGeneration()
 	return func() {
 		r.Stop(0)
-		requireNoError(r.t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copied))))
+		require.NoError(r.t, errors.Join(os.RemoveAll(directory), os.CopyFS(directory, os.DirFS(copied))))
 	}
 }
 
 func (r *witnessedRelay) grow() {
 	_, err := r.Server(0).Grow([relay.NodeCount]string{"node1.test:7400", "node2.test:7400", "node3.test:7400"})
-	requireNoError(r.t, err)
+	require.NoError(r.t, err)
 	r.waitForNextGeneration()
 }
 
@@ -98,7 +100,7 @@ func TestCopyFromBeforeTheGrowthDoesNotStartUntilItIsDetached(t *testing.T) {
 	if err := relay.Detach(r.Config(0).Directory); err == nil || !strings.Contains(err.Error(), "--accept-loss") {
 		t.Fatalf("Detach returned %v, expected it to require --accept-loss", err)
 	}
-	requireNoError(t, relay.Detach(r.Config(0).Directory, relay.AcceptLoss))
+	require.NoError(t, relay.Detach(r.Config(0).Directory, relay.AcceptLoss))
 	for range 2 {
 		r.Restart(0)
 		r.waitForNextGeneration()
@@ -115,7 +117,7 @@ func TestCopyFromBeforeTheGrowthStopsWhenItsWitnessReturns(t *testing.T) {
 	rollBack()
 	r.Stop(1)
 	started, err := r.startDirectly()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	r.Restart(1)
 	r.WaitUntil("the copy stops", func() bool {
 		r.Clock().Jump(time.Minute)
@@ -145,7 +147,7 @@ func TestRelayThatHasShrunkStartsAgain(t *testing.T) {
 	r.grow()
 	before := r.GetLastCursor(r.login)
 	_, err := r.Server(0).Shrink(t.Context(), relay.ShrinkOptions{OnlyIfGrowing: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	r.Restart(0)
 	if after := r.GetLastCursor(r.login); after != before {
 		t.Errorf("the cursor went from %+v to %+v, expected no change", before, after)
@@ -199,7 +201,7 @@ func TestNewStoreWithTheKeysOfThreeNodesServes(t *testing.T) {
 	r.grow()
 	rollBack()
 	storeDirectory := filepath.Join(r.Config(0).Directory, "store")
-	requireNoError(t, errors.Join(os.RemoveAll(storeDirectory), os.Remove(storeDirectory+".created")))
+	require.NoError(t, errors.Join(os.RemoveAll(storeDirectory), os.Remove(storeDirectory+".created")))
 	for range 2 {
 		r.Restart(0)
 		r.waitForNextGeneration()
@@ -213,22 +215,22 @@ func TestBackupFromBeforeMinimizeIsSealedAtItsStart(t *testing.T) {
 	closing.announceShutdown(40 * day)
 	var archive bytes.Buffer
 	_, err := relay.Backup(t.Context(), original.Directory, &archive)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	closing.switchToMinimalRelay()
 	r.waitForNextGeneration()
 	r.Stop(0)
-	requireNoError(t, os.RemoveAll(original.Directory))
+	require.NoError(t, os.RemoveAll(original.Directory))
 	_, err = relay.Restore(t.Context(), original.Directory, &archive)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for range 2 {
 		if _, err := r.startConfig(original); err == nil || !strings.Contains(err.Error(), "run its minimal relay instead") {
 			t.Fatalf("Start returned %v, expected the seal", err)
 		}
 	}
-	requireNoError(t, os.Remove(filepath.Join(original.Directory, "minimized")))
+	require.NoError(t, os.Remove(filepath.Join(original.Directory, "minimized")))
 	started, err := r.startConfig(original)
-	requireNoError(t, err)
-	requireNoError(t, started.Close())
+	require.NoError(t, err)
+	require.NoError(t, started.Close())
 }
 
 func TestWitnessesDoNotSealAnOriginalWhoseSealIsDeleted(t *testing.T) {
@@ -238,8 +240,8 @@ func TestWitnessesDoNotSealAnOriginalWhoseSealIsDeleted(t *testing.T) {
 	closing.switchToMinimalRelay()
 	r.waitForNextGeneration()
 	r.Stop(0)
-	requireNoError(t, os.Remove(filepath.Join(original.Directory, "minimized")))
+	require.NoError(t, os.Remove(filepath.Join(original.Directory, "minimized")))
 	started, err := r.startConfig(original)
-	requireNoError(t, err)
-	requireNoError(t, started.Close())
+	require.NoError(t, err)
+	require.NoError(t, started.Close())
 }

@@ -7,25 +7,21 @@ import (
 	"io"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestRunWorksWhileItsOutputIsUnread(t *testing.T) {
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	relays, directory := relaytest.Start(t, 1, relaytest.Options{}), t.TempDir()
 	alice, aliceErr := client.Create(t.Context(), directory, relays.Domain(0), client.Options{Network: relays.Network()})
 	bob, bobErr := client.Create(t.Context(), t.TempDir(), relays.Domain(0), client.Options{Network: relays.Network()})
-	requireNoError(errors.Join(aliceErr, bobErr))
-	defer func() { requireNoError(errors.Join(alice.Close(), bob.Close())) }()
+	require.NoError(t, errors.Join(aliceErr, bobErr))
+	defer func() { require.NoError(t, errors.Join(alice.Close(), bob.Close())) }()
 	card, exportErr := alice.ExportContact()
 	_, err := bob.ImportContacts(bytes.NewReader(card))
-	requireNoError(errors.Join(exportErr, err))
+	require.NoError(t, errors.Join(exportErr, err))
 
 	reader, writer := io.Pipe()
 	ctx, cancel := context.WithCancel(t.Context())
@@ -36,7 +32,7 @@ func TestRunWorksWhileItsOutputIsUnread(t *testing.T) {
 	texts := []string{"first text", "second text", "third text"}
 	for index, text := range texts {
 		_, err := bob.Send(t.Context(), alice.Fingerprint(), text)
-		requireNoError(err)
+		require.NoError(t, err)
 		relays.WaitUntil("run has stored the "+text, func() bool {
 			messages, err := alice.ListMessages(client.MessageQuery{})
 			return err == nil && len(messages) > index
@@ -44,7 +40,7 @@ func TestRunWorksWhileItsOutputIsUnread(t *testing.T) {
 	}
 	cancel()
 	output, err := io.ReadAll(reader)
-	requireNoError(err)
+	require.NoError(t, err)
 	for _, text := range texts {
 		var found bool
 		if _, output, found = bytes.Cut(output, []byte(text)); !found {

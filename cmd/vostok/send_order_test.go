@@ -5,17 +5,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestSendSavesEveryFileBeforeItSubmitsAny(t *testing.T) {
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	var steps []string
 	options := client.Options{Network: relays.Network(), OnEvent: func(event client.Event) {
@@ -28,18 +24,18 @@ func TestSendSavesEveryFileBeforeItSubmitsAny(t *testing.T) {
 	}}
 	createDevice := func() *client.Client {
 		device, err := client.Create(t.Context(), t.TempDir(), relays.Domain(0), options)
-		requireNoError(err)
-		t.Cleanup(func() { requireNoError(device.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, device.Close()) })
 		return device
 	}
 	alice, bob := createDevice(), createDevice()
 	card, err := bob.ExportContact()
-	requireNoError(err)
+	require.NoError(t, err)
 	_, err = alice.ImportContacts(bytes.NewReader(card))
-	requireNoError(err)
+	require.NoError(t, err)
 
 	_, err = alice.SendDrafts(t.Context(), slices.Repeat([]client.Draft{{Contact: bob.Fingerprint(), File: &client.File{Name: "a"}}}, 2))
-	requireNoError(err)
+	require.NoError(t, err)
 	if expected := []string{"queued", "queued", "submitted", "submitted"}; !slices.Equal(steps, expected) {
 		t.Errorf("steps = %q, expected %q", steps, expected)
 	}

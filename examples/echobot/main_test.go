@@ -7,30 +7,26 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestBotSurvivesMoveAndRestart(t *testing.T) {
 	relays := relaytest.Start(t, 3, relaytest.Options{})
-	requireNoError := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	createProfile := func(directory string, relayIndex int) *client.Client {
 		device, err := client.Create(t.Context(), directory, relays.Domain(relayIndex), client.Options{Network: relays.Network()})
-		requireNoError(err)
-		t.Cleanup(func() { requireNoError(device.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, device.Close()) })
 		return device
 	}
 	botDirectory := t.TempDir()
 	operator, user := createProfile(botDirectory, 0), createProfile(t.TempDir(), 1)
 	card, err := operator.ExportContact()
-	requireNoError(err)
+	require.NoError(t, err)
 	_, err = user.ImportContacts(bytes.NewReader(card))
-	requireNoError(err)
+	require.NoError(t, err)
 
 	startBot := func() (stop func()) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -38,7 +34,7 @@ func TestBotSurvivesMoveAndRestart(t *testing.T) {
 		go func() { done <- runBot(ctx, botDirectory, relays.NetworkFile()) }()
 		stop = sync.OnceFunc(func() {
 			cancel()
-			requireNoError(<-done)
+			require.NoError(t, <-done)
 		})
 		t.Cleanup(stop)
 		return stop
@@ -46,12 +42,12 @@ func TestBotSurvivesMoveAndRestart(t *testing.T) {
 	var expected []string
 	expectEcho := func(text string) {
 		_, err := user.Send(t.Context(), operator.Fingerprint(), text)
-		requireNoError(err)
+		require.NoError(t, err)
 		var answers []string
 		relays.WaitUntil("the bot has answered "+text, func() bool {
-			requireNoError(user.Sync(t.Context()))
+			require.NoError(t, user.Sync(t.Context()))
 			messages, err := user.ListMessages(client.MessageQuery{IncomingOnly: true})
-			requireNoError(err)
+			require.NoError(t, err)
 			answers = nil
 			for _, message := range messages {
 				answers = append(answers, message.Text)
@@ -66,14 +62,14 @@ func TestBotSurvivesMoveAndRestart(t *testing.T) {
 	stopBot := startBot()
 	expectEcho("before the move")
 	_, err = operator.Move(t.Context(), relays.Domain(2), client.MoveOptions{})
-	requireNoError(err)
+	require.NoError(t, err)
 	expectEcho("to the old address")
 	relays.Stop(0)
 	expectEcho("after the old relay has gone")
 	stopBot()
 	// Another program uses the profile meanwhile.
 	_, err = operator.Send(t.Context(), user.Fingerprint(), "announcement")
-	requireNoError(err)
+	require.NoError(t, err)
 	expected = append(expected, "announcement")
 	startBot()
 	expectEcho("after a restart")

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // A stock relay routes by the offered protocol and confirms none. So does a plain web server.
@@ -42,7 +44,7 @@ func TestMailOnTheHTTPSPortNeedsAGreeting(t *testing.T) {
 			}
 			continue
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if received, _ := io.ReadAll(io.LimitReader(connection, int64(len(greeting)))); string(received) != greeting {
 			t.Errorf("the connection yields %q, expected %q", received, greeting)
 		}

@@ -16,28 +16,23 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/testnet"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestLocalNetworkSkipsSilentNodeAndVerifiesDomain(t *testing.T) {
 	directory := t.TempDir()
 	// Two derivations of one seed stand for two hosts.
 	trusted, err := testnet.DeriveAuthority([32]byte{7})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	issuer, err := testnet.DeriveAuthority([32]byte{7})
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "ca.pem"), trusted.CertificatePEM(), 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "ca.pem"), trusted.CertificatePEM(), 0o600))
 	certificatePEM, keyPEM, err := issuer.Issue("relay1.test")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	server := httptest.NewUnstartedServer(http.NotFoundHandler())
 	server.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
@@ -45,21 +40,21 @@ func TestLocalNetworkSkipsSilentNodeAndVerifiesDomain(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	silent, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer silent.Close()
 	newNode := func(domain string, listener net.Listener) Node {
 		return Node{Domain: domain, Host: "127.0.0.1", HTTPSPort: listener.Addr().(*net.TCPAddr).Port}
 	}
 	path := filepath.Join(directory, "network.json")
-	requireNoError(t, File{CAFile: "ca.pem", Relays: []Node{
+	require.NoError(t, File{CAFile: "ca.pem", Relays: []Node{
 		newNode("Relay1.test", silent), newNode("relay1.test", server.Listener), newNode("relay2.test", server.Listener),
 	}}.Write(path))
 	local, err := Load(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	for range 6 {
 		connection, err := local.DialTLS(t.Context(), "relay1.test", HTTPS)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		connection.Close()
 	}
 	_, err = local.DialTLS(t.Context(), "relay2.test", HTTPS)
@@ -158,12 +153,12 @@ func TestPrivateAddressesNeedConfiguration(t *testing.T) {
 func TestHTTPSPrefersTheLeaderAndFallsBackToAFollower(t *testing.T) {
 	directory := t.TempDir()
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "ca.pem"), authority.CertificatePEM(), 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "ca.pem"), authority.CertificatePEM(), 0o600))
 	certificatePEM, keyPEM, err := authority.Issue("relay1.test")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file, nodes := File{CAFile: filepath.Join(directory, "ca.pem")}, make([]*httptest.Server, 3)
 	for index := range nodes {
 		node := httptest.NewUnstartedServer(http.NotFoundHandler())
@@ -179,11 +174,11 @@ func TestHTTPSPrefersTheLeaderAndFallsBackToAFollower(t *testing.T) {
 		nodes[index], file.Relays = node, append(file.Relays, Node{Domain: "relay1.test", Host: "127.0.0.1", HTTPSPort: node.Listener.Addr().(*net.TCPAddr).Port})
 	}
 	local, err := FromFile(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	countLeaderConnections := func() (count int) {
 		for range 30 {
 			connection, err := local.DialTLS(t.Context(), "relay1.test", HTTPS)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if connection.Close(); connection.RemoteAddr().String() == nodes[0].Listener.Addr().String() {
 				count++
 			}

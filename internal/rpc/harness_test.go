@@ -12,17 +12,11 @@ import (
 	"testing"
 
 	"github.com/google/jsonschema-go/jsonschema"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client"
 	"example.org/vostok/relay/relaytest"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // response is a response or a notification.
 type response struct {
@@ -65,10 +59,10 @@ func startServer(t testing.TB, relays *relaytest.Network, directory string) *cal
 	}()
 	c := &caller{t: t, directory: directory, input: inputWriter, output: bufio.NewReader(outputReader), responses: map[string]response{}}
 	c.stop = sync.OnceFunc(func() {
-		requireNoError(t, inputWriter.Close())
+		require.NoError(t, inputWriter.Close())
 		_, err := io.Copy(io.Discard, c.output)
-		requireNoError(t, err)
-		requireNoError(t, <-done)
+		require.NoError(t, err)
+		require.NoError(t, <-done)
 	})
 	t.Cleanup(c.stop)
 	return c
@@ -87,13 +81,13 @@ func createUsers(t testing.TB, relays *relaytest.Network) (alice, bob *caller) {
 // sendRequest returns the ID of the request.
 func (c *caller) sendRequest(method string, parameters any) int {
 	c.lastID++
-	requireNoError(c.t, json.NewEncoder(c.input).Encode(object{"jsonrpc": "2.0", "id": c.lastID, "method": method, "params": parameters}))
+	require.NoError(c.t, json.NewEncoder(c.input).Encode(object{"jsonrpc": "2.0", "id": c.lastID, "method": method, "params": parameters}))
 	return c.lastID
 }
 
 func (c *caller) readMessage() {
 	line, err := c.output.ReadBytes('\n')
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	if next := decode[response](c.t, line); next.Method != "" {
 		c.notifications = append(c.notifications, next)
 	} else {
@@ -134,7 +128,7 @@ func (c *caller) requireError(method string, parameters any, expectedCode int) r
 
 func decode[Value any](t testing.TB, encoded []byte) (value Value) {
 	t.Helper()
-	requireNoError(t, json.Unmarshal(encoded, &value))
+	require.NoError(t, json.Unmarshal(encoded, &value))
 	return value
 }
 
@@ -174,7 +168,7 @@ var getValidator = sync.OnceValues(func() (*jsonschema.Resolved, error) {
 func requireValid(t testing.TB, name string, value json.RawMessage) {
 	t.Helper()
 	validator, err := getValidator()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if err := validator.Validate(object{name: decode[any](t, value)}); err != nil {
 		t.Fatalf("%.300s does not match the schema of %s: %v", value, name, err)
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/client/eventlog"
 	"example.org/vostok/internal/client/jsonform"
 )
@@ -33,7 +35,7 @@ func TestEverythingOfTheGoClientIsServed(t *testing.T) {
 		}
 	}
 	_, err := describeInterface()
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestPublishedNamesAndCodesAreUnchanged(t *testing.T) {
@@ -53,7 +55,7 @@ func TestPublishedNamesAndCodesAreUnchanged(t *testing.T) {
 		t.Errorf("%d kinds of errors share %d codes", len(errorKinds), len(codes))
 	}
 	published, err := os.ReadFile("testdata/published.txt")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for line := range strings.Lines(string(published)) {
 		if line = strings.TrimSpace(line); !slices.Contains(current, line) {
 			t.Errorf("the interface no longer has %q", line)
@@ -66,9 +68,9 @@ func TestEveryEventMatchesItsSchema(t *testing.T) {
 		event := reflect.New(eventType).Elem()
 		fillConstants(event)
 		encoded, err := jsonform.Encode(event.Interface())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireValid(t, "Event", encoded)
-		requireNoError(t, jsonform.Decode(eventType.Name(), encoded, reflect.New(eventType).Elem()))
+		require.NoError(t, jsonform.Decode(eventType.Name(), encoded, reflect.New(eventType).Elem()))
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/relay/relaytest"
 )
@@ -90,7 +92,7 @@ func TestWaitingCallsEndOnCancellationAndOnClose(t *testing.T) {
 
 	// As a notification, run must not delay the later requests.
 	alice.call("set_event_notifications", []any{[]string{"mailbox_online"}})
-	requireNoError(t, json.NewEncoder(alice.input).Encode(object{"jsonrpc": "2.0", "method": "run"}))
+	require.NoError(t, json.NewEncoder(alice.input).Encode(object{"jsonrpc": "2.0", "method": "run"}))
 	for len(alice.notifications) == 0 {
 		alice.readMessage()
 	}
@@ -163,18 +165,18 @@ func TestEventsResumeAfterARestartWithoutLossOrRepeat(t *testing.T) {
 
 	// Another program stores a message, an edit, and a message that is then deleted.
 	device, err := client.Open(bob.directory, client.Options{Network: relays.Network()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	const secret = "erasable content"
 	editedID, deletedID := sendText("second"), sendText(secret)
-	requireNoError(t, device.Sync(t.Context()))
+	require.NoError(t, device.Sync(t.Context()))
 	alice.call("edit_message", []any{editedID, "edited"})
 	relays.WaitUntilSettled()
 	alice.call("delete_message", []any{deletedID})
 	relays.WaitUntilSettled()
-	requireNoError(t, device.Sync(t.Context()))
-	requireNoError(t, device.Close())
+	require.NoError(t, device.Sync(t.Context()))
+	require.NoError(t, device.Close())
 	database, err := os.ReadFile(filepath.Join(bob.directory, "profile.db"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "the deleted text in the profile", bytes.Contains(database, []byte(secret)), false)
 
 	bob = startServer(t, relays, bob.directory)

@@ -10,12 +10,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // serveInput returns the output for input, on a directory without a profile.
 func serveInput(t testing.TB, input string) []byte {
 	var output bytes.Buffer
-	requireNoError(t, Serve(t.Context(), strings.NewReader(input), &output, Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
+	require.NoError(t, Serve(t.Context(), strings.NewReader(input), &output, Config{Directory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}))
 	return output.Bytes()
 }
 
@@ -113,11 +115,11 @@ func TestServerEndsWithItsContextOrItsOutput(t *testing.T) {
 	openInput, closedOutput := io.Pipe()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	requireNoError(t, Serve(ctx, openInput, io.Discard, config))
+	require.NoError(t, Serve(ctx, openInput, io.Discard, config))
 
-	requireNoError(t, openInput.Close())
+	require.NoError(t, openInput.Close())
 	openInput, inputWriter := io.Pipe()
-	defer func() { requireNoError(t, inputWriter.Close()) }()
+	defer func() { require.NoError(t, inputWriter.Close()) }()
 	if err := Serve(t.Context(), io.MultiReader(strings.NewReader(lastRequest+"\n"), openInput), closedOutput, config); !errors.Is(err, io.ErrClosedPipe) {
 		t.Errorf("Serve returned %v, expected the failed write", err)
 	}

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 )
 
@@ -15,7 +17,7 @@ func TestChangedChatListDoesNotRedirectTyping(t *testing.T) {
 			session := NewSession(Options{})
 			session.model.setChats(initial, nil)
 			pressed, err := newKeyReader(strings.NewReader("a")).readKey()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			session.handleKey(t.Context(), pressed)
 			session.model.setChats([]client.Contact{carol}, nil)
 			if frame := session.model.renderFrame(100, 20); strings.Contains(frame, "> Carol") {

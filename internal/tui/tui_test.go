@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"github.com/rivo/uniseg"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client"
 	"example.org/vostok/relay"
@@ -35,13 +36,6 @@ type testTerminal struct {
 	lastWrite string
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newTestTerminal(t *testing.T, prepare func(*testTerminal)) *testTerminal {
 	t.Parallel()
 	input, keyboard := io.Pipe()
@@ -60,9 +54,9 @@ func newTestTerminal(t *testing.T, prepare func(*testTerminal)) *testTerminal {
 	terminal.bob, terminal.carol = terminal.createUser("Bob", nil), terminal.createUser("Carol", nil)
 	for _, pair := range [][2]*client.Client{{terminal.alice, terminal.bob}, {terminal.bob, terminal.alice}, {terminal.alice, terminal.carol}, {terminal.carol, terminal.alice}} {
 		card, err := pair[0].ExportContact()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = pair[1].ImportContacts(bytes.NewReader(card))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	if prepare != nil {
 		prepare(terminal)
@@ -70,15 +64,15 @@ func newTestTerminal(t *testing.T, prepare func(*testTerminal)) *testTerminal {
 	result := make(chan error)
 	go func() { result <- session.Run(t.Context(), terminal.alice) }()
 	terminal.wait = sync.OnceValue(func() error { return <-result })
-	t.Cleanup(func() { requireNoError(t, errors.Join(keyboard.Close(), terminal.wait())) })
+	t.Cleanup(func() { require.NoError(t, errors.Join(keyboard.Close(), terminal.wait())) })
 	terminal.waitForScreen("> Bob")
 	return terminal
 }
 
 func (s *testTerminal) createUser(name string, onEvent func(client.Event)) *client.Client {
 	user, err := client.Create(s.t.Context(), s.t.TempDir(), s.relays.Domain(0), client.Options{Name: name, Network: s.relays.Network(), OnEvent: onEvent})
-	requireNoError(s.t, err)
-	s.t.Cleanup(func() { requireNoError(s.t, user.Close()) })
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { require.NoError(s.t, user.Close()) })
 	return user
 }
 
@@ -101,13 +95,13 @@ func (s *testTerminal) waitForScreen(expected string) {
 func (s *testTerminal) typeKeys(keys string) {
 	s.t.Helper()
 	_, err := io.WriteString(s.keyboard, keys)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 }
 
 func (s *testTerminal) sendToAlice(sender *client.Client, text string) {
 	s.t.Helper()
 	_, err := sender.Send(s.t.Context(), s.alice.Fingerprint(), text)
-	requireNoError(s.t, err)
+	require.NoError(s.t, err)
 }
 
 func (s *testTerminal) waitForMessage(receiver *client.Client) client.Message {
@@ -115,9 +109,9 @@ func (s *testTerminal) waitForMessage(receiver *client.Client) client.Message {
 	var messages []client.Message
 	s.relays.WaitUntil("a message has arrived", func() bool {
 		err := receiver.Sync(s.t.Context())
-		requireNoError(s.t, err)
+		require.NoError(s.t, err)
 		messages, err = receiver.ListMessages(client.MessageQuery{IncomingOnly: true})
-		requireNoError(s.t, err)
+		require.NoError(s.t, err)
 		return len(messages) > 0
 	})
 	return messages[0]
@@ -170,7 +164,7 @@ func TestMoveShowsItsProgress(t *testing.T) {
 	s.typeKeys("\x15/find\r")
 	s.waitForScreen("expected /find TEXT")
 	s.typeKeys("\x15/quit\r")
-	requireNoError(t, s.wait())
+	require.NoError(t, s.wait())
 	s.waitForScreen(leaveScreen)
 }
 
@@ -181,7 +175,7 @@ func TestShutdownNoticeIsShownUntilABareMove(t *testing.T) {
 	s.waitForScreen("which anybody can enter, has relay2.test")
 	date := s.relays.Clock().Now().Add(40 * 24 * time.Hour)
 	_, err := s.relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: date, SuggestedRelays: []string{"relay2.test"}, Message: "Grüße\x1b[2J\n\u202ethanks"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s.waitForScreen(`The operator of relay1.test writes: Grüße\x1b[2J \u202ethanks`)
 	s.waitForScreen("relay1.test shuts down on " + date.Local().Format(time.DateOnly))
 	s.typeKeys("/move\r")
@@ -203,7 +197,7 @@ func TestDeadRelayIsShownWithWhatToDo(t *testing.T) {
 func TestAutomaticMoveIsShownBeforeAndAfter(t *testing.T) {
 	s := newTestTerminal(t, nil)
 	_, err := s.relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: s.relays.Clock().Now().Add(24 * time.Hour), SuggestedRelays: []string{"relay2.test"}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s.waitForScreen("automatic move planned")
 	s.relays.Clock().Jump(time.Hour)
 	s.waitForScreen("automatic move done")
@@ -230,7 +224,7 @@ func TestSessionWorksBesideAnotherRun(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error)
 		go func() { result <- s.alice.Run(ctx) }()
-		t.Cleanup(func() { cancel(); requireNoError(t, <-result) })
+		t.Cleanup(func() { cancel(); require.NoError(t, <-result) })
 		s.sendToAlice(s.bob, "oldest")
 		s.relays.WaitUntil("the other Run is online", func() bool {
 			messages, err := s.alice.ListMessages(client.MessageQuery{})

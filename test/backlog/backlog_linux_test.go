@@ -16,6 +16,7 @@ import (
 	"github.com/emersion/go-imap/v2/imapclient"
 	"github.com/emersion/go-sasl"
 	"github.com/emersion/go-smtp"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
@@ -43,13 +44,6 @@ const (
 var executable string
 
 func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
-
-func requireNoError(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
 
 // buildLogin returns an account of the relay at index. The first is the sender.
 func buildLogin(relayIndex, accountIndex int) api.Credentials {
@@ -98,15 +92,15 @@ func createConfiguredRelays(b *testing.B, count int, configure func(*relay.Confi
 		return seedAccounts(ctx, config, slices.Index(options.Domains, config.Domain), ownerCount+1)
 	}
 	processes, err := localnet.Create(b.Context(), options)
-	requireNoError(b, err)
-	b.Cleanup(func() { requireNoError(b, processes.Stop(context.Background())) })
+	require.NoError(b, err)
+	b.Cleanup(func() { require.NoError(b, processes.Stop(context.Background())) })
 	return processes
 }
 
 func startRelays(b *testing.B, processes *localnet.Network) *network.Network {
-	requireNoError(b, processes.Start(b.Context()))
+	require.NoError(b, processes.Start(b.Context()))
 	relays, err := network.Load(processes.NetworkFile())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return relays
 }
 
@@ -121,15 +115,15 @@ func BenchmarkBacklog(b *testing.B) {
 	relays := startRelays(b, processes)
 	measureUsage := func() localnet.Usage {
 		usage, err := processes.MeasureUsage()
-		requireNoError(b, err)
+		require.NoError(b, err)
 		return usage
 	}
 	quietEnd := time.Now().Add(5 * time.Second)
 	reportChatLatency(b, relays, "quiet", func() bool { return time.Now().After(quietEnd) })
 	// The last chat message arrives before its sender has the reply.
-	requireNoError(b, processes.WaitUntilSettled(b.Context()))
+	require.NoError(b, processes.WaitUntilSettled(b.Context()))
 	for _, domain := range relays.Domains()[1:] {
-		requireNoError(b, processes.Kill(domain))
+		require.NoError(b, processes.Kill(domain))
 	}
 
 	before, start := measureUsage(), time.Now()
@@ -145,7 +139,7 @@ func BenchmarkBacklog(b *testing.B) {
 	b.ReportMetric(float64(queued.PeakMemoryBytes>>20), "queued-MiB")
 
 	for _, domain := range relays.Domains()[1:] {
-		requireNoError(b, processes.ListNodes(domain)[0].Start(b.Context()))
+		require.NoError(b, processes.ListNodes(domain)[0].Start(b.Context()))
 	}
 	// A destination that has been down is probed every 30 seconds at most.
 	for countQueued(b, processes) == deliveryCount {
@@ -161,7 +155,7 @@ func BenchmarkBacklog(b *testing.B) {
 		return countQueued(b, processes) <= 1 // The last chat message may still count.
 	})
 	b.ReportMetric(float64(deliveryCount)/time.Since(start).Seconds(), "drained/s")
-	requireNoError(b, processes.WaitUntilSettled(b.Context()))
+	require.NoError(b, processes.WaitUntilSettled(b.Context()))
 	drained := measureUsage()
 	b.ReportMetric(float64(deliveryCount)/(drained.CPUSeconds-before.CPUSeconds), "deliveries/cpu-s")
 	b.ReportMetric(float64(drained.PeakMemoryBytes>>20), "peak-MiB")
@@ -169,7 +163,7 @@ func BenchmarkBacklog(b *testing.B) {
 	storedCount := 0
 	for index := range mailboxCount {
 		count, err := relaytest.CountMail(b.Context(), relays, buildMailboxLogin(index))
-		requireNoError(b, err)
+		require.NoError(b, err)
 		storedCount += count
 	}
 	if storedCount != deliveryCount {
@@ -188,7 +182,7 @@ func sumQueued(ctx context.Context, processes *localnet.Network) (int, error) {
 
 func countQueued(b *testing.B, processes *localnet.Network) int {
 	count, err := sumQueued(b.Context(), processes)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return count
 }
 
@@ -199,27 +193,27 @@ func reportChatLatency(b *testing.B, relays *network.Network, phase string, isDo
 	sender, recipient := buildLogin(0, ownerCount), buildLogin(1, ownerCount)
 	arrivals := make(chan struct{}, 1)
 	connection, err := relays.DialTLS(b.Context(), recipient.Address.Domain(), network.IMAP)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer connection.Close()
 	reader := imapclient.New(connection, &imapclient.Options{UnilateralDataHandler: &imapclient.UnilateralDataHandler{
 		Mailbox: func(*imapclient.UnilateralDataMailbox) { arrivals <- struct{}{} },
 	}})
-	requireNoError(b, reader.Login(recipient.Address.String(), recipient.Password).Wait())
+	require.NoError(b, reader.Login(recipient.Address.String(), recipient.Password).Wait())
 	_, err = reader.Select("INBOX", nil).Wait()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	_, err = reader.Idle()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	submission, err := relays.DialTLS(b.Context(), sender.Address.Domain(), network.Submission)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	defer submission.Close()
 	writer := smtp.NewClient(submission)
-	requireNoError(b, writer.Auth(sasl.NewPlainClient("", sender.Address.String(), sender.Password)))
+	require.NoError(b, writer.Auth(sasl.NewPlainClient("", sender.Address.String(), sender.Password)))
 	var latencies []time.Duration
 	for len(latencies) < 2 || !isDone() {
 		time.Sleep(chatInterval)
 		message := relaytest.NewMail(b, sender.Address)
 		start := time.Now()
-		requireNoError(b, writer.SendMail(sender.Address.String(), []string{recipient.Address.String()}, bytes.NewReader(message)))
+		require.NoError(b, writer.SendMail(sender.Address.String(), []string{recipient.Address.String()}, bytes.NewReader(message)))
 		<-arrivals
 		latencies = append(latencies, time.Since(start))
 	}
@@ -287,5 +281,5 @@ func sendUploads(b *testing.B, relays *network.Network, count int, drawRecipient
 			return nil
 		})
 	}
-	requireNoError(b, uploaders.Wait())
+	require.NoError(b, uploaders.Wait())
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
@@ -36,21 +37,21 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 	sender, receiver := buildLogin(0, 0).Address.Domain(), buildLogin(1, 0).Address.Domain()
 	processes := createRelays(b, 2, receiver)
 	for _, node := range slices.Concat(processes.ListNodes(sender), processes.ListNodes(receiver)) {
-		requireNoError(b, node.ExposeToLinkFaults())
+		require.NoError(b, node.ExposeToLinkFaults())
 	}
 	relays := startRelays(b, processes)
 	for _, node := range processes.ListNodes(receiver) {
 		_, err := processes.AddLinkFault(localnet.LinkFault{Name: node.Name(), PropagationDelay: roundTripTime / 2})
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	sendUploads(b, relays, b.N/uploadSize, func() address.Address {
 		return buildLogin(0, drawSkewedIndex(ownerCount)).Address
 	})
-	requireNoError(b, processes.WaitUntilSettled(b.Context()))
+	require.NoError(b, processes.WaitUntilSettled(b.Context()))
 	forwardCount := countMail(b, relays, 0)
 
 	if isQueuedFirst {
-		requireNoError(b, processes.Kill(receiver))
+		require.NoError(b, processes.Kill(receiver))
 		startDrains(b, relays)
 		for countQueued(b, processes) < forwardCount {
 			time.Sleep(100 * time.Millisecond)
@@ -59,14 +60,14 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 		for _, node := range processes.ListNodes(receiver) {
 			starts.Go(func() error { return node.Start(b.Context()) })
 		}
-		requireNoError(b, starts.Wait())
+		require.NoError(b, starts.Wait())
 		for countQueued(b, processes) == forwardCount {
 			time.Sleep(10 * time.Millisecond)
 		}
 	}
 	profileDirectory := os.Getenv("PROFILE_DIR")
 	if profileDirectory != "" {
-		requireNoError(b, processes.StartCPUProfiles(b.Context(), profileDirectory, "forward"))
+		require.NoError(b, processes.StartCPUProfiles(b.Context(), profileDirectory, "forward"))
 	}
 	start, timedCount := time.Now(), forwardCount
 	if isQueuedFirst {
@@ -79,10 +80,10 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 	}
 	b.ReportMetric(float64(timedCount)/time.Since(start).Seconds(), "forwards/s")
 	if profileDirectory != "" {
-		requireNoError(b, processes.SaveCPUProfiles(b.Context()))
+		require.NoError(b, processes.SaveCPUProfiles(b.Context()))
 	}
 	usage, err := processes.MeasureUsage()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.ReportMetric(float64(usage.PeakMemoryBytes>>20), "peak-MiB")
 	if storedCount := countMail(b, relays, 1); storedCount != forwardCount {
 		b.Fatalf("the new mailboxes hold %d updates, expected %d", storedCount, forwardCount)
@@ -94,7 +95,7 @@ func measureForwarding(b *testing.B, isQueuedFirst bool) {
 func hasPendingForwards(b *testing.B, processes *localnet.Network) bool {
 	var isPending atomic.Bool
 	for range 2 {
-		requireNoError(b, processes.VisitStatus(b.Context(), func(status relay.Status) {
+		require.NoError(b, processes.VisitStatus(b.Context(), func(status relay.Status) {
 			if status.QueuedDeliveries+status.DrainBacklogs > 0 {
 				isPending.Store(true)
 			}
@@ -110,7 +111,7 @@ func forEachOwner(b *testing.B, visit func(index int) error) {
 	for index := range ownerCount {
 		group.Go(func() error { return visit(index) })
 	}
-	requireNoError(b, group.Wait())
+	require.NoError(b, group.Wait())
 }
 
 func startDrains(b *testing.B, relays *network.Network) {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
@@ -60,12 +61,12 @@ func measureOverload(b *testing.B, layout topology) {
 	}
 	run := startLoadRun(b, layout)
 	capacity := run.measureThroughput("capacity", run.offerWithinCapacity)
-	requireNoError(b, run.processes.Stop(b.Context()))
+	require.NoError(b, run.processes.Stop(b.Context()))
 
 	run = startLoadRun(b, layout)
 	profileDirectory := os.Getenv("PROFILE_DIR")
 	if profileDirectory != "" {
-		requireNoError(b, run.processes.StartCPUProfiles(b.Context(), profileDirectory, "overload"))
+		require.NoError(b, run.processes.StartCPUProfiles(b.Context(), profileDirectory, "overload"))
 	}
 	throughput := run.measureThroughput("overload", func() error {
 		offered, err := run.offerAtRate(overloadFactor * capacity)
@@ -73,7 +74,7 @@ func measureOverload(b *testing.B, layout topology) {
 		return err
 	})
 	if profileDirectory != "" {
-		requireNoError(b, run.processes.SaveCPUProfiles(b.Context()))
+		require.NoError(b, run.processes.SaveCPUProfiles(b.Context()))
 	}
 	b.ReportMetric(throughput/capacity, "throughput/capacity")
 	b.ReportMetric(float64(run.retryCount.Load()), "retries")
@@ -103,8 +104,8 @@ func startLoadRun(b *testing.B, layout topology) *loadRun {
 	r.processes.ListNodes(buildLogin(layout.bottleneck, 0).Address.Domain())[0].AddEnvironment("GOMAXPROCS=1")
 	r.relays = startRelays(b, r.processes)
 	file, err := network.ReadFile(r.processes.NetworkFile())
-	requireNoError(b, err)
-	requireNoError(b, cpulimit.RestrictCores(file.Relays[layout.bottleneck].PID, 1, 0))
+	require.NoError(b, err)
+	require.NoError(b, cpulimit.RestrictCores(file.Relays[layout.bottleneck].PID, 1, 0))
 	return r
 }
 
@@ -122,13 +123,13 @@ func (r *loadRun) measureThroughput(phase string, offer func() error) float64 {
 		return r.waitForQueues(1) // The last chat message may still count.
 	})
 	reportChatLatency(b, r.relays, phase, func() bool { return elapsed.Load() > 0 })
-	requireNoError(b, movers.Wait())
+	require.NoError(b, movers.Wait())
 	throughput := float64(b.N*uploadSize) / time.Duration(elapsed.Load()).Seconds()
 	b.ReportMetric(throughput, phase+"-deliveries/s")
 
-	requireNoError(b, r.processes.WaitUntilSettled(b.Context()))
+	require.NoError(b, r.processes.WaitUntilSettled(b.Context()))
 	usage, err := r.processes.MeasureUsage()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.ReportMetric(float64(usage.Nodes[r.layout.bottleneck].PeakMemoryBytes>>20), phase+"-MiB")
 	forEachOwner(b, func(index int) error {
 		count, err := relaytest.CountMail(b.Context(), r.relays, r.mailboxes[index])

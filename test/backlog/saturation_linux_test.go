@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
@@ -69,7 +70,7 @@ func BenchmarkSaturation(b *testing.B) {
 						return nil
 					})
 				}
-				requireNoError(b, senders.Wait())
+				require.NoError(b, senders.Wait())
 				// Each sender keeps to its part of the rate for as long as its relay does.
 				interval := time.Duration(float64(chatSenderCount*chatBatchSize*time.Second) / (saturationFactor * peak))
 				return func(ctx context.Context) { r.offerInTurn(ctx, chatSenderCount, paceWork(interval, send)) }
@@ -113,13 +114,13 @@ func startSaturationRun(b *testing.B, maxConnections int) *saturationRun {
 		node.AddEnvironment("GOMAXPROCS=1")
 	}
 	r := &saturationRun{b: b, processes: processes, relays: startRelays(b, processes)}
-	requireNoError(b, processes.ListNodes(domain)[0].WaitUntilRedundant(b.Context()))
+	require.NoError(b, processes.ListNodes(domain)[0].WaitUntilRedundant(b.Context()))
 	file, err := network.ReadFile(processes.NetworkFile())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	firstCore := mathrand.N(1024)
 	for index, node := range file.Relays {
 		if node.Domain == domain {
-			requireNoError(b, cpulimit.RestrictCores(node.PID, 1, firstCore+index))
+			require.NoError(b, cpulimit.RestrictCores(node.PID, 1, firstCore+index))
 		}
 	}
 	return r
@@ -229,10 +230,10 @@ type saturationSample struct {
 func (r *saturationRun) takeSample(countsQueues bool) saturationSample {
 	sample := saturationSample{at: time.Now(), servedCount: float64(r.completedCount.Load())}
 	usage, err := r.processes.MeasureUsage()
-	requireNoError(r.b, err)
+	require.NoError(r.b, err)
 	sample.nodes = usage.Nodes[:relay.NodeCount]
 	var mutex sync.Mutex
-	requireNoError(r.b, r.processes.VisitStatus(r.b.Context(), func(status relay.Status) {
+	require.NoError(r.b, r.processes.VisitStatus(r.b.Context(), func(status relay.Status) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if countsQueues {
@@ -251,11 +252,11 @@ func (r *saturationRun) measureOverload(peakWorkerCount int, work workFunc, prep
 	peak := r.measurePhase("peak", offerPeak)
 	offer, directory := prepareOverload(peak), os.Getenv("PROFILE_DIR")
 	if directory != "" {
-		requireNoError(r.b, r.processes.StartCPUProfiles(r.b.Context(), directory, "overload"))
+		require.NoError(r.b, r.processes.StartCPUProfiles(r.b.Context(), directory, "overload"))
 	}
 	overload := r.measurePhase("overload", offer)
 	if directory != "" {
-		requireNoError(r.b, r.processes.SaveCPUProfiles(r.b.Context()))
+		require.NoError(r.b, r.processes.SaveCPUProfiles(r.b.Context()))
 	}
 	r.b.ReportMetric(2*overload/(peak+r.measurePhase("after", offerPeak)), "overload/peak")
 	r.b.ReportMetric(float64(r.electionCount), "elections")
@@ -264,7 +265,7 @@ func (r *saturationRun) measureOverload(peakWorkerCount int, work workFunc, prep
 
 // measurePhase returns the operations per second that the relays have served during offer.
 func (r *saturationRun) measurePhase(phase string, offer offerFunc) float64 {
-	requireNoError(r.b, r.processes.WaitUntilSettled(r.b.Context()))
+	require.NoError(r.b, r.processes.WaitUntilSettled(r.b.Context()))
 	ctx, cancel := context.WithCancel(r.b.Context())
 	var clients sync.WaitGroup
 	defer clients.Wait()

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
@@ -100,14 +101,14 @@ func runFlood(t testing.TB, kind flood, options floodOptions) (result measuremen
 	time.Sleep(duration / 4)
 	var err error
 	result.quiet, err = users.requestReport(false)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	floodContext, endFlood := context.WithCancel(ctx)
 	run := &floodRun{harness: h, ctx: floodContext, sourceCount: options.sourceCount}
 	defer run.running.Wait()
 	defer endFlood()
 	if directory := os.Getenv(profileVariable); directory != "" {
-		requireNoError(t, h.processes.StartCPUProfiles(ctx, directory, kind.name))
+		require.NoError(t, h.processes.StartCPUProfiles(ctx, directory, kind.name))
 	}
 	kind.start(run)
 	end := time.Now().Add(duration)
@@ -118,16 +119,16 @@ func runFlood(t testing.TB, kind flood, options floodOptions) (result measuremen
 	for _, check := range append(run.checks, h.checkHealth) {
 		err = errors.Join(err, check())
 	}
-	requireNoError(t, err)
+	require.NoError(t, err)
 	result.flooded, err = users.requestReport(true)
-	requireNoError(t, errors.Join(err, h.processes.SaveCPUProfiles(ctx)))
+	require.NoError(t, errors.Join(err, h.processes.SaveCPUProfiles(ctx)))
 	endFlood()
 
 	if result.peakMemoryBytes = h.readPeakMemoryBytes(); result.peakMemoryBytes > memoryCapBytes {
 		t.Errorf("the relay took %d MiB, expected at most %d", result.peakMemoryBytes>>20, memoryCapBytes>>20)
 	}
-	requireNoError(t, errors.Join(h.processes.Kill(targetDomain), h.processes.ListNodes(targetDomain)[0].Start(ctx)))
-	requireNoError(t, h.sources[honestSource].logInToIMAP(ctx, users.recipient).
+	require.NoError(t, errors.Join(h.processes.Kill(targetDomain), h.processes.ListNodes(targetDomain)[0].Start(ctx)))
+	require.NoError(t, h.sources[honestSource].logInToIMAP(ctx, users.recipient).
 		exchange("a SELECT INBOX\r\na LOGOUT\r\n", fmt.Sprintf("* %d EXISTS", users.confirmedCount)).err)
 	return result
 }

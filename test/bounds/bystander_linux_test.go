@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 )
@@ -45,7 +47,7 @@ type bystander struct {
 func (h *harness) startBystander(ctx context.Context, core string, pause time.Duration) *bystander {
 	options := bystanderOptions{h.processes.NetworkFile(), h.createAccount(honestSource, targetDomain), h.createAccount(honestSource, targetDomain), pause}
 	encoded, err := json.Marshal(options)
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	command := exec.CommandContext(ctx, os.Args[0])
 	if core != "" {
 		command = exec.CommandContext(ctx, "taskset", "-c", core, os.Args[0])
@@ -53,11 +55,11 @@ func (h *harness) startBystander(ctx context.Context, core string, pause time.Du
 	command.Env, command.Stderr = append(os.Environ(), bystanderVariable+"="+string(encoded)), os.Stderr
 	requests, inputErr := command.StdinPipe()
 	reports, outputErr := command.StdoutPipe()
-	requireNoError(h.t, errors.Join(inputErr, outputErr, command.Start()))
+	require.NoError(h.t, errors.Join(inputErr, outputErr, command.Start()))
 	h.t.Cleanup(func() { _ = command.Wait() }) // The end of ctx may have killed it.
 	started := &bystander{recipient: options.Recipient, requests: requests, reports: json.NewDecoder(reports)}
 	_, err = started.requestReport(false)
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	return started
 }
 

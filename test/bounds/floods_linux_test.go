@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
@@ -54,7 +56,7 @@ func sendLargeMail(f *floodRun) {
 		failures[index] = errors.Join(err, from.logInToSMTP(f.ctx, sender).submitMail(sender.Address, recipient.Address, data).err,
 			from.logInToIMAP(f.ctx, recipient).exchange("a SELECT INBOX\r\na FETCH 1 BODY.PEEK[]\r\na LOGOUT\r\n", "-----END PGP").err)
 	})
-	requireNoError(f.t, errors.Join(failures...))
+	require.NoError(f.t, errors.Join(failures...))
 }
 
 // stallInData sends 2,350 MB to port 25 without an account, and ends no message.
@@ -71,7 +73,7 @@ func stallInData(f *floodRun) {
 // stallInFetch requests a large message on each of 1,000 connections, and reads nothing.
 func stallInFetch(f *floodRun) {
 	login := f.createAccount(0, targetDomain)
-	requireNoError(f.t, f.sources[0].logInToSMTP(f.ctx, login).submitMail(login.Address, login.Address, buildMail(login.Address, 20<<20)).err)
+	require.NoError(f.t, f.sources[0].logInToSMTP(f.ctx, login).submitMail(login.Address, login.Address, buildMail(login.Address, 20<<20)).err)
 	f.runEach(1000, func(_ int, from source) {
 		d := from.logInToIMAP(f.ctx, login)
 		d.exchange("a SELECT INBOX\r\na FETCH 1 BODY.PEEK[]\r\n", "")
@@ -96,9 +98,9 @@ func stallInRequests(f *floodRun) {
 // stallOnLinks announces 4 MiB on each of 16 links or more, and sends nothing.
 func stallOnLinks(f *floodRun) {
 	certificatePEM, keyPEM, err := f.authority.Issue(silentDomain)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	failures := make([]error, max(16, f.sourceCount))
 	f.runEach(len(failures), func(index int, from source) {
 		from.network = from.network.WithTLSOptions(func(config *tls.Config) {
@@ -107,7 +109,7 @@ func stallOnLinks(f *floodRun) {
 		header := binary.BigEndian.AppendUint32([]byte{byte(peer.KindStream), 0, 0, 0, 1}, 4<<20)
 		failures[index] = from.dial(f.ctx, network.HTTPS).exchange(string(header), "").err
 	})
-	requireNoError(f.t, errors.Join(failures...))
+	require.NoError(f.t, errors.Join(failures...))
 }
 
 // isRefusal reports whether err is nil or an answer that tells a client to slow down.
@@ -121,7 +123,7 @@ func (f *floodRun) startUploads(recipientCount int, getAddress func(int) address
 			failures[index] = err
 		}
 	})
-	requireNoError(f.t, errors.Join(failures...))
+	require.NoError(f.t, errors.Join(failures...))
 }
 
 // announceToForwardingTree names the root of 156 accounts, which forward to five
@@ -137,7 +139,7 @@ func announceToForwardingTree(f *floodRun) {
 			request.ForwardTo = append(request.ForwardTo, child.Address)
 		}
 		_, err := f.getSource(index).api.PutDrain(f.ctx, logins[index], request)
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 	}
 	f.startUploads(50_000, func(int) address.Address { return logins[0].Address })
 }
@@ -153,7 +155,7 @@ func retargetDrains(f *floodRun) {
 	login := f.createAccount(0, targetDomain)
 	submission, data := f.sources[0].logInToSMTP(f.ctx, login), buildMail(login.Address, 5<<20)
 	for range 10 {
-		requireNoError(f.t, submission.submitMail(login.Address, login.Address, data).err)
+		require.NoError(f.t, submission.submitMail(login.Address, login.Address, data).err)
 	}
 	initialBytes := f.measureDiskBytes()
 	for index := range 24 * f.sourceCount {
@@ -234,7 +236,7 @@ func (f *floodRun) logInInParallel(login api.Credentials, handleResult func(erro
 
 func logInWithShortPasswords(f *floodRun) {
 	login := api.Credentials{Address: generateLogin(targetDomain).Address, Password: "short-password"}
-	requireNoError(f.t, f.sources[0].logInToIMAP(f.ctx, login).err)
+	require.NoError(f.t, f.sources[0].logInToIMAP(f.ctx, login).err)
 	f.logInInParallel(login, func(error) {})
 }
 

@@ -21,6 +21,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/pgpmime"
@@ -53,13 +55,6 @@ func TestMain(m *testing.M) {
 		testbinary.Run(m, &executable)
 	} else if err := runBystander(options); err != nil {
 		log.Fatal(err)
-	}
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }
 
@@ -102,7 +97,7 @@ func startHarness(t testing.TB, kind flood, targetCores string) *harness {
 	}
 	writeLauncher(t, options.Executable, kind.descriptorLimit, cgroup, targetCores)
 	monitoring, err := net.Listen("tcp", "127.0.4.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	monitoring.Close()
 	h.healthURL = "http://" + monitoring.Addr().String() + "/health"
 	options.Configure = func(config *relay.Config) {
@@ -114,18 +109,18 @@ func startHarness(t testing.TB, kind flood, targetCores string) *harness {
 		}
 	}
 	h.authority, err = testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.Authority = h.authority
 	h.processes, err = localnet.Create(t.Context(), options)
-	requireNoError(t, err)
-	requireNoError(t, h.processes.Start(t.Context()))
-	t.Cleanup(func() { requireNoError(t, h.processes.Stop(context.Background())) })
+	require.NoError(t, err)
+	require.NoError(t, h.processes.Start(t.Context()))
+	t.Cleanup(func() { require.NoError(t, h.processes.Stop(context.Background())) })
 	file, err := network.ReadFile(h.processes.NetworkFile())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	h.pid = file.Relays[0].PID
-	requireNoError(t, h.processes.Kill(silentDomain))
+	require.NoError(t, h.processes.Kill(silentDomain))
 	h.network, err = network.Load(h.processes.NetworkFile())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range h.sources {
 		h.sources[index] = newSource(h.network, index)
 		t.Cleanup(h.sources[index].transport.CloseIdleConnections)
@@ -147,18 +142,18 @@ func (s source) createAccount(ctx context.Context, domain string) (api.Credentia
 func (h *harness) createAccount(sourceIndex int, domain string) api.Credentials {
 	h.t.Helper()
 	login, err := h.sources[sourceIndex].createAccount(h.t.Context(), domain)
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	return login
 }
 
 // readPeakMemoryBytes returns the greatest resident set that the target has had.
 func (h *harness) readPeakMemoryBytes() int {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", h.pid))
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	_, line, _ := strings.Cut(string(status), "VmHWM:")
 	var kibibytes int
 	_, err = fmt.Sscan(line, &kibibytes)
-	requireNoError(h.t, err)
+	require.NoError(h.t, err)
 	return kibibytes << 10
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -23,13 +24,13 @@ func createMemoryCgroup(t testing.TB) string {
 		return ""
 	}
 	directory, err := os.MkdirTemp(parent, "vostok-")
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, os.Remove(directory)) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.Remove(directory)) })
 	limitPath := filepath.Join(directory, "memory.max")
 	if _, err := os.Stat(limitPath); err != nil {
 		limitPath = filepath.Join(directory, "memory.limit_in_bytes") // Version 1.
 	}
-	requireNoError(t, os.WriteFile(limitPath, []byte(strconv.Itoa(memoryCapBytes)), 0))
+	require.NoError(t, os.WriteFile(limitPath, []byte(strconv.Itoa(memoryCapBytes)), 0))
 	return directory
 }
 
@@ -40,7 +41,7 @@ type coreAssignment struct{ target, bystander string }
 // and confines this process, which generates the flood, to the others until b ends.
 func partitionCores(b *testing.B) coreAssignment {
 	var allowed, generator unix.CPUSet
-	requireNoError(b, unix.SchedGetaffinity(0, &allowed))
+	require.NoError(b, unix.SchedGetaffinity(0, &allowed))
 	if allowed.Count() < 4 {
 		b.Skipf("the benchmark has %d cores, expected at least 4", allowed.Count())
 	}
@@ -59,11 +60,11 @@ func partitionCores(b *testing.B) coreAssignment {
 
 func setAffinity(t testing.TB, cores *unix.CPUSet) {
 	threads, err := os.ReadDir("/proc/self/task")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
 		if err := unix.SchedSetaffinity(id, cores); !errors.Is(err, unix.ESRCH) {
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
 }
@@ -84,5 +85,5 @@ func writeLauncher(t testing.TB, path string, descriptorLimit int, cgroup, cores
 		fmt.Fprintf(&limits, "taskset -cp %s $$ > /dev/null\n", cores)
 	}
 	script := fmt.Sprintf("#!/bin/sh -e\ncase \"$*\" in *%s*)\n%s;; esac\nexec %q \"$@\"\n", targetDomain, &limits, executable)
-	requireNoError(t, os.WriteFile(path, []byte(script), 0o700))
+	require.NoError(t, os.WriteFile(path, []byte(script), 0o700))
 }

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
@@ -28,13 +30,6 @@ const (
 	// phoneWidth is the narrowest window that Chromium opens.
 	phoneWidth, desktopWidth = 500, 1280
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // runProgram returns the standard output and the standard error of a program.
 func runProgram(t *testing.T, name string, arguments ...string) (output, log string) {
@@ -72,9 +67,9 @@ func openPage(t *testing.T, relays *relaytest.Network, name, url string) page {
 func requireRightMargin(t *testing.T, path string) {
 	t.Helper()
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	screenshot, err := png.Decode(bytes.NewReader(content))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for y, x := 0, screenshot.Bounds().Dx()-8; y < screenshot.Bounds().Dy(); y++ {
 		if screenshot.At(x, y) != screenshot.At(0, 0) {
 			t.Fatalf("%s has content in its right margin, at y = %d", path, y)
@@ -113,7 +108,7 @@ func (p page) requireTexts(expected ...string) {
 func announceShutdown(t *testing.T, relays *relaytest.Network) {
 	date := time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC)
 	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: date, SuggestedRelays: []string{relays.Domain(1)}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestLandingPageInvitesUntilShutdown(t *testing.T) {
@@ -138,8 +133,8 @@ func TestDashboardShowsMovesAndDelays(t *testing.T) {
 	announceShutdown(t, relays)
 	relays.Stop(1)
 	_, err := relays.API().PutDrain(t.Context(), moved, api.DrainRequest{ForwardTo: []address.Address{target.Address}})
-	requireNoError(t, err)
-	requireNoError(t, relays.SubmitMail(remaining, relaytest.NewMail(t, remaining.Address), moved.Address))
+	require.NoError(t, err)
+	require.NoError(t, relays.SubmitMail(remaining, relaytest.NewMail(t, remaining.Address), moved.Address))
 	relays.WaitUntil("the destination has failed", func() bool {
 		destinations := relays.GetStatus(0).Destinations
 		return len(destinations) == 1 && !destinations[0].FailingSince.IsZero()
@@ -159,9 +154,9 @@ func TestLandingPageStatesSmallLimitsAndAnEarlyShutdown(t *testing.T) {
 		config.Limits.MessageBytes, config.Retention.IdleAccount = 512<<10, relay.Duration(12*time.Hour)
 	}})
 	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().Add(121 * time.Hour)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = relays.Server(0).SetPage(t.Context(), relay.Page{Name: "privacy", Content: []byte("\ufeffWe keep <b>no</b> logs.\r\nAsk us.\r\n")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	landing := openPage(t, relays, "landing-small", "https://relay1.test/")
 	landing.requireTexts("512 KiB", "Deleted after 12 hours", "forwarded until the shutdown, in 5 days", `href="privacy"`)
 	if strings.Contains(landing.document, `href="contact"`) {

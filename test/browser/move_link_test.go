@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -19,7 +21,7 @@ func TestMovePageOffersTheSuggestedRelayUntilItIsUsed(t *testing.T) {
 		Date: time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC), SuggestedRelays: []string{relays.Domain(1)},
 		Message: "Grüße, and <b>thanks</b>.\r\n" + strings.Repeat("long", 30),
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	url := relaytest.FindMoveLink(relays.FetchQuotaLines(login))
 	offer := renderPage(t, relays, "move-phone", url, phoneWidth)
 	requireRightMargin(t, offer.screenshot)
@@ -30,7 +32,7 @@ func TestMovePageOffersTheSuggestedRelayUntilItIsUsed(t *testing.T) {
 	}
 
 	current, err := relaytest.SignUpWithLink(t.Context(), relays.Network(), link)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.FetchMail(current)
 	relays.WaitUntil("the drain has started", func() bool { return relays.GetStatus(0).Drains == 1 })
 	used := renderPage(t, relays, "move-used-phone", url, phoneWidth)

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -36,8 +38,8 @@ func (p page) forbidTexts(forbidden ...string) {
 
 func createDevice(t *testing.T, relays *relaytest.Network, index int) *client.Client {
 	device, err := client.Create(t.Context(), t.TempDir(), relays.Domain(index), client.Options{Network: relays.Network()})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, device.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, device.Close()) })
 	return device
 }
 
@@ -45,12 +47,12 @@ func TestDashboardShowsUpdatesThatAreHeldForAStoppedRelay(t *testing.T) {
 	relays := relaytest.Start(t, 3, relaytest.Options{Configure: enableMonitoring})
 	mover, contact := createDevice(t, relays, 1), createDevice(t, relays, 2)
 	card, err := contact.ExportContact()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = mover.ImportContacts(bytes.NewReader(card))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Stop(2)
 	_, err = mover.Move(t.Context(), relays.Domain(0), client.MoveOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntil("the holder keeps the update out of the queue", func() bool {
 		relays.Clock().Jump(time.Minute)
 		destinations := relays.GetStatus(0).Destinations
@@ -76,8 +78,8 @@ func TestDashboardReportsAForwardThatItsTargetRefuses(t *testing.T) {
 	relays := relaytest.Start(t, 2, relaytest.Options{Configure: enableMonitoring})
 	owner, sender := relays.CreateAccount(0), relays.CreateAccount(1)
 	_, err := relays.Server(0).SetForward(t.Context(), relay.Forward{Address: owner.Address.String(), ForwardTo: []string{"mistyped@relay2.test"}})
-	requireNoError(t, err)
-	requireNoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), owner.Address))
+	require.NoError(t, err)
+	require.NoError(t, relays.SubmitMail(sender, relaytest.NewMail(t, sender.Address), owner.Address))
 	relays.WaitUntil("the status has the problem", func() bool {
 		status, err := relays.Server(0).GetFullStatus(t.Context())
 		return err == nil && len(status.Problems) == 1
@@ -94,7 +96,7 @@ func TestMinimalRelaySaysThatItIsClosed(t *testing.T) {
 	relays.Stop(0)
 	target := filepath.Join(t.TempDir(), "minimal")
 	_, err := relay.Minimize(t.Context(), relays.Config(0).Directory, target, relay.MinimizeOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Reconfigure(0, func(config *relay.Config) { config.Directory = target })
 	landing := openPage(t, relays, "landing-closed", "https://relay1.test/")
 	landing.requireTexts("This relay is closed.", `href="https://relay2.test"`)

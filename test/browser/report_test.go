@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/report"
@@ -23,7 +25,7 @@ func TestLandingPageStatesRetentionExactly(t *testing.T) {
 func TestSimulationReportNamesItsOriginExemptionsAndLastingFaults(t *testing.T) {
 	historyDirectory, directory := t.TempDir(), t.TempDir()
 	writer, err := history.Create(historyDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	writer.Append(
 		history.Event{Kind: history.FaultFired, Text: "client_lost_device", Peer: 3, Reference: 5 * time.Second, At: 6 * time.Second, Flags: history.Effective | history.OnClient | history.NeverUndone},
 		history.Event{Kind: history.UpdateFetched, User: 1, Peer: 2, At: 50 * time.Second})
@@ -32,12 +34,12 @@ func TestSimulationReportNamesItsOriginExemptionsAndLastingFaults(t *testing.T) 
 		StartedAt: time.Date(2030, 1, 31, 12, 0, 0, 0, time.UTC), Check: check.NewSummary(), Timeline: timeline.New(time.Minute),
 	}
 	host.Check.Exemptions["outage"], host.Check.SecondSets["takeover"] = 7, 2
-	requireNoError(t, writer.Close())
-	requireNoError(t, host.Timeline.AddHistory(historyDirectory, timeline.Periods{}))
-	requireNoError(t, report.WriteHost(directory, host))
+	require.NoError(t, writer.Close())
+	require.NoError(t, host.Timeline.AddHistory(historyDirectory, timeline.Periods{}))
+	require.NoError(t, report.WriteHost(directory, host))
 	merged, err := report.Merge(directory)
-	requireNoError(t, err)
-	requireNoError(t, merged.Write(directory))
+	require.NoError(t, err)
+	require.NoError(t, merged.Write(directory))
 	openPage(t, relaytest.Start(t, 1, relaytest.Options{}), "report", "file://"+filepath.Join(directory, "report.html")).requireTexts(
 		"2030-01-31 12:00:00 UTC", "commit "+host.Run.Commit, "Exempt from the checks: 7 deliveries and 2 second sets", "process 3, permanently")
 }

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
@@ -50,7 +52,7 @@ func TestGrowingRelayRestartsAloneAndCanCancel(t *testing.T) {
 	load.waitForProgress()
 
 	n.stop(n.machines[1], syscall.SIGKILL)
-	requireNoError(t, os.RemoveAll(n.machines[1].directory))
+	require.NoError(t, os.RemoveAll(n.machines[1].directory))
 	n.grow()
 	n.requireRefusal(n.machines[n.waitUntilRedundant()], "finished growing", "relay", "node", "cancel")
 	load.verify()
@@ -146,9 +148,9 @@ func TestNodesShareARenewedCertificateAfterSIGHUP(t *testing.T) {
 	n := newLocalNetwork(t)
 	nodes := n.machines[:relay.NodeCount]
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	rootsFile := filepath.Join(t.TempDir(), "roots.pem")
-	requireNoError(t, os.WriteFile(rootsFile, authority.CertificatePEM(), 0o600))
+	require.NoError(t, os.WriteFile(rootsFile, authority.CertificatePEM(), 0o600))
 	n.networkFile = ""
 	for _, member := range nodes {
 		member.wrapper = []string{"env", "SSL_CERT_FILE=" + rootsFile}
@@ -168,10 +170,10 @@ func TestNodesShareARenewedCertificateAfterSIGHUP(t *testing.T) {
 	}
 	waitForProblem("unknown authority")
 	certificatePEM, keyPEM, err := authority.Issue(replicatedDomain)
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(nodes[2].directory, "tls.crt"), certificatePEM, 0o600))
-	requireNoError(t, os.WriteFile(filepath.Join(nodes[2].directory, "tls.key"), keyPEM, 0o600))
-	requireNoError(t, nodes[2].process.Process.Signal(syscall.SIGHUP))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(nodes[2].directory, "tls.crt"), certificatePEM, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(nodes[2].directory, "tls.key"), keyPEM, 0o600))
+	require.NoError(t, nodes[2].process.Process.Signal(syscall.SIGHUP))
 	waitForProblem("")
 	for _, member := range nodes {
 		n.stop(member, syscall.SIGTERM)
@@ -185,9 +187,9 @@ func TestNodeWithoutLeaderReportsIt(t *testing.T) {
 	t.Parallel()
 	n := newLocalNetwork(t)
 	config, err := os.ReadFile(filepath.Join(n.machines[0].directory, relay.ConfigFileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config = bytes.Replace(config, []byte("listen = ''"), fmt.Appendf(nil, "listen = '%s'", n.machines[0].formatAddress(clusterPort+2)), 1)
-	requireNoError(t, os.WriteFile(filepath.Join(n.machines[0].directory, relay.ConfigFileName), config, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(n.machines[0].directory, relay.ConfigFileName), config, 0o600))
 	n.start(n.machines[0])
 	n.grow()
 	index := n.waitUntilRedundant()

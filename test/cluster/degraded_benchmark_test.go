@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
 	"example.org/vostok/internal/network"
@@ -76,7 +77,7 @@ func startDegradedCluster(b *testing.B, bytesPerSecond rate.Limit) *degradedClus
 	c := &degradedCluster{testNetwork: newLocalNetwork(b)}
 	addresses := c.listClusterAddresses()
 	files, err := relay.Grow(b.Context(), c.machines[0].directory, addresses)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	for from := range c.links {
 		for to := range c.links {
 			c.links[from][to] = rate.NewLimiter(bytesPerSecond, 4*packetBytes)
@@ -85,12 +86,12 @@ func startDegradedCluster(b *testing.B, bytesPerSecond rate.Limit) *degradedClus
 	for index, member := range c.machines[:relay.NodeCount] {
 		if index > 0 {
 			_, err = relay.Join(member.directory, files[index-1], member.configure)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 		config, err := relay.LoadConfig(member.directory)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		local, err := network.Load(c.networkFile)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		c.disks[index].FS = vfs.Default
 		node, err := relay.Start(b.Context(), config, relay.Options{
 			Network: local, FS: &c.disks[index],
@@ -100,8 +101,8 @@ func startDegradedCluster(b *testing.B, bytesPerSecond rate.Limit) *degradedClus
 				return limitedConn{connection, c.links[index][to], c.links[to][index]}, err
 			},
 		})
-		requireNoError(b, err)
-		b.Cleanup(func() { requireNoError(b, node.Close()) })
+		require.NoError(b, err)
+		b.Cleanup(func() { require.NoError(b, node.Close()) })
 	}
 	c.waitUntilRedundant()
 	c.load = newWorkload(b, c.networkFile)
@@ -138,7 +139,7 @@ func (c *degradedCluster) stopChat() []chatTiming {
 
 func (c *degradedCluster) getTerm() uint64 {
 	status, err := relay.GetStatus(c.t.Context(), c.machines[c.waitUntilRedundant()].directory)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return status.Cluster.Nodes[0].Term
 }
 
@@ -149,7 +150,7 @@ func BenchmarkLargeMessage(b *testing.B) {
 	box := &testMailbox{Login: c.load.createAccount(replicatedDomain)}
 	box.Messages = append(box.Messages, buildMail(box.Login.Address, 50<<20-4<<10))
 	term, start := c.getTerm(), time.Now()
-	requireNoError(b, relaytest.SubmitMail(b.Context(), c.load.network, box.Login, box.Messages[0], box.Login.Address))
+	require.NoError(b, relaytest.SubmitMail(b.Context(), c.load.network, box.Login, box.Messages[0], box.Login.Address))
 	b.ReportMetric(time.Since(start).Seconds(), "store-s")
 	var latencies []time.Duration
 	for _, chat := range c.stopChat() {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/relay"
 )
@@ -28,9 +30,9 @@ var diskEntries = []string{"store", "raft"}
 
 func (n *testNetwork) copyDisk(from, to string) {
 	for _, name := range diskEntries {
-		requireNoError(n.t, os.RemoveAll(filepath.Join(to, name)))
+		require.NoError(n.t, os.RemoveAll(filepath.Join(to, name)))
 		if from != "" {
-			requireNoError(n.t, os.CopyFS(filepath.Join(to, name), os.DirFS(filepath.Join(from, name))))
+			require.NoError(n.t, os.CopyFS(filepath.Join(to, name), os.DirFS(filepath.Join(from, name))))
 		}
 	}
 }
@@ -38,7 +40,7 @@ func (n *testNetwork) copyDisk(from, to string) {
 func (n *testNetwork) countCrashes() (count int) {
 	for _, member := range n.machines[:relay.NodeCount] {
 		log, err := os.ReadFile(member.directory + ".log")
-		requireNoError(n.t, err)
+		require.NoError(n.t, err)
 		count += strings.Count(string(log), crashpoint.LogPrefix)
 	}
 	return count
@@ -78,9 +80,9 @@ func TestNothingIsLostOrRepeatedUnderFaults(t *testing.T) {
 			n.start(n.machines[index])
 		},
 		"pause": func(n *testNetwork, load *workload, index int) {
-			requireNoError(n.t, n.machines[index].process.Process.Signal(syscall.SIGSTOP))
+			require.NoError(n.t, n.machines[index].process.Process.Signal(syscall.SIGSTOP))
 			load.waitForProgress()
-			requireNoError(n.t, n.machines[index].process.Process.Signal(syscall.SIGCONT))
+			require.NoError(n.t, n.machines[index].process.Process.Signal(syscall.SIGCONT))
 		},
 		"empty disk": func(n *testNetwork, _ *workload, index int) {
 			n.stop(n.machines[index], syscall.SIGKILL)
@@ -111,7 +113,7 @@ func TestNothingIsLostOrRepeatedUnderFaults(t *testing.T) {
 		"replacement": func(n *testNetwork, _ *workload, index int) {
 			member, inviter := n.machines[index], n.machines[(index+1)%relay.NodeCount]
 			n.stop(member, syscall.SIGKILL)
-			requireNoError(n.t, os.RemoveAll(member.directory))
+			require.NoError(n.t, os.RemoveAll(member.directory))
 			n.runCommand(inviter, "relay", "node", "replace", fmt.Sprint(index+1), member.formatAddress(clusterPort))
 			n.join(inviter, index)
 		},
@@ -172,10 +174,10 @@ func TestWriteDirectories(t *testing.T) {
 	}
 	n := writeNetwork(t, os.Getenv(directoryVariable), hosts)
 	files, err := relay.Grow(t.Context(), n.machines[0].directory, n.listClusterAddresses())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, file := range files {
 		_, err := relay.Join(n.machines[index+1].directory, file, n.machines[index+1].configure)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
@@ -185,7 +187,7 @@ func TestRemoteRelay(t *testing.T) {
 		t.Skipf("%s is not set", networkVariable)
 	}
 	duration, err := time.ParseDuration(os.Getenv(durationVariable))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	load := newWorkload(t, os.Getenv(networkVariable))
 	load.start()
 	time.Sleep(duration)

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testbinary"
 	"example.org/vostok/internal/testnet"
@@ -38,13 +40,6 @@ func TestMain(m *testing.M) {
 		return
 	}
 	testbinary.Run(m, &executable)
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func waitUntil(t testing.TB, attempt func() error) {
@@ -79,8 +74,8 @@ type testNetwork struct {
 func writeNetwork(t testing.TB, directory string, hosts []string) *testNetwork {
 	n := &testNetwork{t: t, networkFile: filepath.Join(directory, "network.json")}
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "ca.pem"), authority.CertificatePEM(), 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "ca.pem"), authority.CertificatePEM(), 0o600))
 	file := network.File{CAFile: "ca.pem", TXTRecords: map[string]string{}}
 	for index, host := range hosts {
 		added := &machine{host: host, executable: executable, directory: filepath.Join(directory, fmt.Sprint("machine", index+1))}
@@ -97,14 +92,14 @@ func writeNetwork(t testing.TB, directory string, hosts []string) *testNetwork {
 		}
 		options := relay.InitOptions{Domain: domain, Configure: added.configure}
 		options.CertificatePEM, options.KeyPEM, err = authority.Issue(domain)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		config, err := relay.Init(added.directory, options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		name, value, err := config.ReadDKIMRecord()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		file.TXTRecords[name] = value
 	}
-	requireNoError(t, file.Write(n.networkFile))
+	require.NoError(t, file.Write(n.networkFile))
 	return n
 }
 
@@ -149,13 +144,13 @@ func (n *testNetwork) runCommand(member *machine, arguments ...string) {
 // spawn starts a process with additional NAME=value entries, and does not wait for it.
 func (n *testNetwork) spawn(member *machine, environment ...string) {
 	output, err := os.OpenFile(member.directory+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	commandLine := slices.Concat(member.wrapper, []string{member.executable, "relay", "run", "--dir", member.directory, "--network", n.networkFile})
 	member.process = exec.Command(commandLine[0], commandLine[1:]...)
 	member.process.Env = append(os.Environ(), environment...)
 	member.process.Stdout, member.process.Stderr = output, output
-	requireNoError(n.t, member.process.Start())
-	requireNoError(n.t, output.Close())
+	require.NoError(n.t, member.process.Start())
+	require.NoError(n.t, output.Close())
 }
 
 func (n *testNetwork) start(members ...*machine) {
@@ -172,7 +167,7 @@ func (n *testNetwork) stop(member *machine, signal syscall.Signal) {
 	if member.process == nil {
 		return
 	}
-	requireNoError(n.t, member.process.Process.Signal(signal))
+	require.NoError(n.t, member.process.Process.Signal(signal))
 	if err := member.process.Wait(); err != nil && signal == syscall.SIGTERM {
 		n.t.Errorf("%s did not stop cleanly: %v", member.host, err)
 	}
@@ -185,8 +180,8 @@ func (n *testNetwork) join(inviter *machine, index int) {
 	n.runCommand(member, "relay", "node", "join", filepath.Join(inviter.directory, fmt.Sprintf("node%d.join", index+1)))
 	path := filepath.Join(member.directory, relay.ConfigFileName)
 	config, err := os.ReadFile(path)
-	requireNoError(n.t, err)
-	requireNoError(n.t, os.WriteFile(path, bytes.ReplaceAll(config, []byte(inviter.host+":"), []byte(member.host+":")), 0o600))
+	require.NoError(n.t, err)
+	require.NoError(n.t, os.WriteFile(path, bytes.ReplaceAll(config, []byte(inviter.host+":"), []byte(member.host+":")), 0o600))
 	n.start(member)
 }
 

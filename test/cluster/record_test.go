@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
@@ -193,5 +194,5 @@ func TestResentRecordWriteIsLinearizable(t *testing.T) {
 	if state, _ := load.exchangeRecord(t.Context(), client, login, load.buildRecordWrite(signer, 0)); state.sequence != 4 {
 		t.Errorf("a write that was sent once returned %v, expected a conflict with sequence 4", state)
 	}
-	requireNoError(t, checkRecordHistory(load.recordHistory))
+	require.NoError(t, checkRecordHistory(load.recordHistory))
 }

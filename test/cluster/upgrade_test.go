@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/pelletier/go-toml/v2"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/relay"
@@ -85,29 +86,29 @@ func writeFixture(t *testing.T, previous release) {
 		copyPresentEntries(t, member.directory, filepath.Join(content, filepath.Base(member.directory)))
 	}
 	encoded, err := json.Marshal(boxes)
-	requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(content, "mail.json"), encoded, 0o600), os.MkdirAll("testdata", 0o700)))
+	require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(content, "mail.json"), encoded, 0o600), os.MkdirAll("testdata", 0o700)))
 	file, err := os.Create(fixturePath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	archive := zip.NewWriter(file)
-	requireNoError(t, errors.Join(archive.AddFS(os.DirFS(content)), archive.Close(), file.Close()))
+	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(content)), archive.Close(), file.Close()))
 }
 
 func copyPresentEntries(t *testing.T, from, to string) {
 	for _, name := range diskEntries {
-		requireNoError(t, os.RemoveAll(filepath.Join(to, name)))
+		require.NoError(t, os.RemoveAll(filepath.Join(to, name)))
 		if _, err := os.Stat(filepath.Join(from, name)); !errors.Is(err, fs.ErrNotExist) {
-			requireNoError(t, os.CopyFS(filepath.Join(to, name), os.DirFS(filepath.Join(from, name))))
+			require.NoError(t, os.CopyFS(filepath.Join(to, name), os.DirFS(filepath.Join(from, name))))
 		}
 	}
 }
 
 func extractFixture(t *testing.T, previous release) (directory string, boxes []*testMailbox) {
 	archive, err := zip.OpenReader(previous.fixturePath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	directory = t.TempDir()
-	requireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+	require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 	encoded, err := os.ReadFile(filepath.Join(directory, "mail.json"))
-	requireNoError(t, errors.Join(err, json.Unmarshal(encoded, &boxes)))
+	require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &boxes)))
 	return directory, boxes
 }
 
@@ -119,10 +120,10 @@ func TestDisksOfThePreviousReleaseOpenAcrossCrashes(t *testing.T) {
 func testDisksOpenAcrossCrashes(t *testing.T, previous release) {
 	n := newLocalNetwork(t)
 	files, err := relay.Grow(t.Context(), n.machines[0].directory, n.listClusterAddresses())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, file := range files {
 		_, err := relay.Join(n.machines[index+1].directory, file, n.machines[index+1].configure)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	directory, boxes := extractFixture(t, previous)
 	for _, member := range n.machines {
@@ -182,11 +183,11 @@ func (n *testNetwork) removeUnknownOptions(member *machine) {
 	var configs [2]map[string]any
 	for index, directory := range []string{template.directory, member.directory} {
 		text, err := os.ReadFile(filepath.Join(directory, relay.ConfigFileName))
-		requireNoError(n.t, errors.Join(err, toml.Unmarshal(text, &configs[index])))
+		require.NoError(n.t, errors.Join(err, toml.Unmarshal(text, &configs[index])))
 	}
 	keepKnownKeys(configs[1], configs[0])
 	text, err := toml.Marshal(configs[1])
-	requireNoError(n.t, errors.Join(err, os.WriteFile(filepath.Join(member.directory, relay.ConfigFileName), text, 0o600)))
+	require.NoError(n.t, errors.Join(err, os.WriteFile(filepath.Join(member.directory, relay.ConfigFileName), text, 0o600)))
 }
 
 func keepKnownKeys(table, known map[string]any) {

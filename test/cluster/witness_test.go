@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/mailauth"
@@ -20,11 +22,11 @@ import (
 // waitForGenerationAbove returns the generation of the replicated relay that its witness, the peer relay, has.
 func (n *testNetwork) waitForGenerationAbove(client *api.Client, previous uint64) (generation uint64) {
 	config, err := relay.LoadConfig(n.machines[0].directory)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	keyPEM, err := os.ReadFile(filepath.Join(config.Directory, config.DKIM.KeyFile))
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	signer, err := mailauth.NewSigner(config.Domain, config.DKIM.Selector, keyPEM)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	waitUntil(n.t, func() error {
 		sealed, err := client.GetRecord(n.t.Context(), peerDomain, witness.Options{Domain: config.Domain, Secret: signer.GetIssuerKey()}.GetRecordKey())
 		if err != nil || sealed == nil || sealed.Sequence <= previous {
@@ -45,7 +47,7 @@ func TestThreeNodesSkipUIDsOnlyAfterTheRollbackOfAll(t *testing.T) {
 			n.stop(member, syscall.SIGKILL)
 		}
 		for _, member := range nodes {
-			requireNoError(t, editStore(filepath.Join(member.directory, "store"), filepath.Join(copies, member.host)))
+			require.NoError(t, editStore(filepath.Join(member.directory, "store"), filepath.Join(copies, member.host)))
 		}
 		n.start(nodes...)
 		n.waitUntilRedundant()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -52,7 +53,7 @@ type workload struct {
 
 func newWorkload(t testing.TB, networkFile string) *workload {
 	local, err := network.Load(networkFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	transport := local.NewHTTPTransport()
 	transport.MaxIdleConnsPerHost = 256
 	t.Cleanup(transport.CloseIdleConnections)

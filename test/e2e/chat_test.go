@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -22,7 +24,7 @@ func TestInvitedUserSendsSeveralFilesOnceAndPagesThroughThem(t *testing.T) {
 	arguments := []string{"send", alice.Fingerprint, "text", "--idempotency-key", "key"}
 	for _, name := range []string{"a,1", "b", "c"} {
 		path := filepath.Join(t.TempDir(), name)
-		requireNoError(t, os.WriteFile(path, []byte(name), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte(name), 0o600))
 		arguments = append(arguments, "--file", path)
 	}
 	waitUntil(t, func() error {
@@ -33,7 +35,7 @@ func TestInvitedUserSendsSeveralFilesOnceAndPagesThroughThem(t *testing.T) {
 	})
 	for _, command := range [][]string{arguments, {"send", alice.Fingerprint, "last"}} {
 		_, err := bob.run(nil, command...)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 
 	waitUntil(t, func() error {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
@@ -30,7 +32,7 @@ func runForEachPoint(t *testing.T, points []string, run func(t *testing.T, point
 func (c *crashTest) createAccount(owner address.Address) api.Credentials {
 	login := api.Credentials{Address: owner, Password: "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"}
 	_, err := api.NewClient(c.network.NewHTTPTransport()).CreateAccount(c.t.Context(), login)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	return login
 }
 
@@ -40,7 +42,7 @@ func TestCrashDuringLookupStillReachesMovedContact(t *testing.T) {
 		alice, bob := createProfile(t, c.relays.NetworkFile(), "relay1.test"), createProfile(t, c.relays.NetworkFile(), "relay1.test")
 		alice.importCards(bob.exportCard())
 		bob.importCards(alice.exportCard())
-		requireNoError(t, c.relays.Kill("relay1.test"))
+		require.NoError(t, c.relays.Kill("relay1.test"))
 		// Bob cannot look Alice up, so only her lookup and her redirect connect them.
 		c.moveProfile(alice, "relay2.test", "--now", "--retire-locator")
 		c.moveProfile(bob, "relay3.test", "--now")
@@ -63,7 +65,7 @@ func TestCrashDuringBacklogOrRetirementForwardsEachMessageOnce(t *testing.T) {
 		relays := api.NewClient(c.network.NewHTTPTransport())
 		sender, oldLogin, newLogin := c.createAccount("sender@relay1.test"), c.createAccount("user@relay1.test"), c.createAccount("user@relay2.test")
 		for range messageCount {
-			requireNoError(t, relaytest.SubmitMail(t.Context(), c.network, sender, relaytest.NewMail(t, sender.Address), oldLogin.Address))
+			require.NoError(t, relaytest.SubmitMail(t.Context(), c.network, sender, relaytest.NewMail(t, sender.Address), oldLogin.Address))
 		}
 		defer c.superviseRelays()()
 
@@ -124,5 +126,5 @@ func TestCrashDuringCopyForSiblingDeliversOnce(t *testing.T) {
 	phone := &profile{t: t, directory: filepath.Join(t.TempDir(), "phone"), networkFile: relays.NetworkFile()}
 	phone.query(new(any), "device", "import", linkFile)
 	phone.query(new(any), "sync")
-	requireNoError(t, errors.Join(compareLists("the phone's inbox", phone.listInbox(), expected), compareLists("Alice's inbox", alice.listInbox(), expected)))
+	require.NoError(t, errors.Join(compareLists("the phone's inbox", phone.listInbox(), expected), compareLists("Alice's inbox", alice.listInbox(), expected)))
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/history"
@@ -83,7 +85,7 @@ func newCrashTest(t *testing.T, point string, timeScale float64, configure func(
 		Directory: t.TempDir(), Executable: executable, Domains: c.domains, TimeScale: timeScale,
 		Configure: configure,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		_ = c.relays.Stop(t.Context()) // A relay may reach its crash point after the last assertion.
 		for _, domain := range c.domains {
@@ -92,9 +94,9 @@ func newCrashTest(t *testing.T, point string, timeScale float64, configure func(
 			}
 		}
 	})
-	requireNoError(t, c.relays.Start(t.Context()))
+	require.NoError(t, c.relays.Start(t.Context()))
 	c.network, err = network.Load(c.relays.NetworkFile())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return c
 }
 
@@ -143,7 +145,7 @@ func (c *crashTest) run() {
 	for _, device := range []*profile{bob, carol, alice} {
 		device.query(new(any), "sync")
 	}
-	requireNoError(t, checkOutcome())
+	require.NoError(t, checkOutcome())
 	for _, contact := range offline {
 		updates := contact.fetchUpdates(t)
 		if len(updates) == 0 || isOneBurst && len(updates) > 1 || updates[len(updates)-1].List != history.DigestList(addresses) {
@@ -215,7 +217,7 @@ func (c *crashTest) superviseRelays() (stop func()) {
 	var supervisors sync.WaitGroup
 	for _, domain := range c.domains {
 		node := c.relays.ListNodes(domain)[0]
-		requireNoError(c.t, node.Kill())
+		require.NoError(c.t, node.Kill())
 		// An error means that the start itself reached the crash point.
 		_ = node.Start(c.t.Context(), c.environment...)
 		supervisors.Go(func() {
@@ -237,7 +239,7 @@ func (c *crashTest) superviseRelays() (stop func()) {
 func (c *crashTest) disarmRelays() {
 	for _, domain := range c.domains {
 		if node := c.relays.ListNodes(domain)[0]; c.isRelayPoint() {
-			requireNoError(c.t, errors.Join(node.Kill(), node.Start(c.t.Context())))
+			require.NoError(c.t, errors.Join(node.Kill(), node.Start(c.t.Context())))
 		}
 	}
 }

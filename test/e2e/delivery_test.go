@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -24,7 +26,7 @@ func TestSendAndHistoryShowWhatIsKnownOfADelivery(t *testing.T) {
 	relays.WaitUntil("history shows both states", func() bool {
 		alice.query(new(any), "sync")
 		output, err := alice.run(nil, "history")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return strings.Contains(string(output), "(delivered): text") && strings.Contains(string(output), "(waiting): text") && strings.Contains(string(output), "unreachable")
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/relay/relaytest"
 )
@@ -34,7 +36,7 @@ func TestLinkingSurvivesCrashes(t *testing.T) {
 	phone := &profile{t: t, directory: filepath.Join(t.TempDir(), "phone"), networkFile: relays.NetworkFile()}
 	phone.crashAt("client.device.after-import", "device", "import", linkFile, "--name", "phone")
 	phone.query(new(any), "sync")
-	requireNoError(t, compareLists("the phone's inbox", phone.listInbox(), []string{"between export and import"}))
+	require.NoError(t, compareLists("the phone's inbox", phone.listInbox(), []string{"between export and import"}))
 
 	phone.query(new(any), "contact", "rename", bob.Fingerprint, "Robert")
 	phone.crashAt("client.sibling.after-submit", "sync")
@@ -57,7 +59,7 @@ func TestGroupCommandsCarryAFile(t *testing.T) {
 	alice, bob := createProfile(t, relays.NetworkFile(), "relay1.test"), createProfile(t, relays.NetworkFile(), "relay1.test")
 	alice.importCards(bob.exportCard())
 	path, outputDirectory := filepath.Join(t.TempDir(), "route.gpx"), t.TempDir()
-	requireNoError(t, os.WriteFile(path, []byte("north"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("north"), 0o600))
 	alice.query(new(any), "group", "create", "Hiking", bob.Fingerprint)
 	alice.query(new(any), "group", "send", "hiking", "\x1b[2Jroute", "--file", path)
 

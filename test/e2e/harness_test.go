@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/testbinary"
 )
@@ -49,13 +51,6 @@ func runProgram(t *testing.T, path string, environment []string, arguments ...st
 		return nil, errCrashed
 	}
 	return output, fmt.Errorf("vostok %s: %w: %s", strings.Join(arguments, " "), err, stderr.Bytes())
-}
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // waitUntil repeats attempt until it returns nil.
@@ -96,21 +91,21 @@ func (p *profile) run(environment []string, arguments ...string) ([]byte, error)
 func (p *profile) query(result any, arguments ...string) {
 	p.t.Helper()
 	output, err := p.run(nil, append(arguments, "--json")...)
-	requireNoError(p.t, err)
-	requireNoError(p.t, json.Unmarshal(output, result))
+	require.NoError(p.t, err)
+	require.NoError(p.t, json.Unmarshal(output, result))
 }
 
 func (p *profile) exportCard() []byte {
 	p.t.Helper()
 	card, err := p.run(nil, "contact", "export")
-	requireNoError(p.t, err)
+	require.NoError(p.t, err)
 	return card
 }
 
 func (p *profile) importCards(cards ...[]byte) {
 	p.t.Helper()
 	path := filepath.Join(p.t.TempDir(), "contacts.vcf")
-	requireNoError(p.t, os.WriteFile(path, slices.Concat(cards...), 0o600))
+	require.NoError(p.t, os.WriteFile(path, slices.Concat(cards...), 0o600))
 	p.query(new(any), "contact", "import", path)
 }
 

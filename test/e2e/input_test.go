@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay/relaytest"
 )
@@ -21,7 +23,7 @@ func (p *profile) buildArguments(arguments ...string) []string {
 func requireFileKept(t *testing.T, arguments []string, path, expectedError string) {
 	t.Helper()
 	before, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireOutput(t, append(slices.Clone(arguments), path), false, expectedError)
 	if after, err := os.ReadFile(path); err != nil || !bytes.Equal(after, before) {
 		t.Errorf("%v changed %s (read error: %v)", arguments, path, err)
@@ -34,7 +36,7 @@ func TestDeviceExportReplacesOnlyALinkFile(t *testing.T) {
 	alice := createProfile(t, networkFile, "relay1.test")
 	directory := t.TempDir()
 	linkFile, document := filepath.Join(directory, "link"), filepath.Join(directory, "notes.txt")
-	requireNoError(t, os.WriteFile(document, []byte("notes"), 0o600))
+	require.NoError(t, os.WriteFile(document, []byte("notes"), 0o600))
 	alice.query(new(any), "device", "export", linkFile)
 	alice.query(new(any), "device", "export", linkFile)
 	phone := &profile{t: t, directory: filepath.Join(directory, "phone"), networkFile: networkFile}
@@ -64,12 +66,12 @@ func TestRelayInitRefusesUnusableCertificateSettings(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, domain := range []string{"relay1.test", "relay2.test"} {
 		certificatePEM, keyPEM, err := authority.Issue(domain)
-		requireNoError(t, err)
-		requireNoError(t, os.WriteFile(filepath.Join(directory, domain+".crt"), certificatePEM, 0o600))
-		requireNoError(t, os.WriteFile(filepath.Join(directory, domain+".key"), keyPEM, 0o600))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, domain+".crt"), certificatePEM, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, domain+".key"), keyPEM, 0o600))
 	}
 	relayDirectory := filepath.Join(directory, "relay")
 	initRelay := []string{"relay", "init", "--dir", relayDirectory, "--domain", "https://Relay1.test/", "--known-relay", "https://Relay2.test/"}
@@ -88,9 +90,9 @@ func TestClientCommandsNameTheNextStepAfterATypo(t *testing.T) {
 	t.Parallel()
 	networkFile := relaytest.Start(t, 1, relaytest.Options{}).NetworkFile()
 	content, err := os.ReadFile(networkFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	editedNetworkFile := networkFile + ".edited"
-	requireNoError(t, os.WriteFile(editedNetworkFile, append([]byte("\ufeff"), content...), 0o600))
+	require.NoError(t, os.WriteFile(editedNetworkFile, append([]byte("\ufeff"), content...), 0o600))
 	alice, bob := createProfile(t, editedNetworkFile, "relay1.test"), createProfile(t, networkFile, "relay1.test")
 	alice.importCards(bob.exportCard())
 

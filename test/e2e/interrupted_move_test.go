@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -17,7 +19,7 @@ func TestRunCompletesTheMoveOfAKilledCommand(t *testing.T) {
 	alice.importCards(bob.exportCard())
 	bob.importCards(alice.exportCard())
 	running := exec.CommandContext(t.Context(), executable, alice.buildArguments("run")...)
-	requireNoError(t, running.Start())
+	require.NoError(t, running.Start())
 	t.Cleanup(func() { _ = running.Wait() }) // The end of the test kills it.
 	bob.requireSuccess("send", alice.Fingerprint, "started")
 	waitUntil(t, func() error { return compareLists("Alice's inbox", alice.listInbox(), []string{"started"}) })

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/relay/relaytest"
 )
@@ -15,9 +17,9 @@ func TestLongInboxIsCompleteAndInOrder(t *testing.T) {
 	const messageCount = 12_289
 	alice := createProfile(t, relaytest.Start(t, 1, relaytest.Options{}).NetworkFile(), "relay1.test")
 	database, err := store.Open(alice.directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var expected []string
-	requireNoError(t, database.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, database.Update(t.Context(), func(tx *store.Tx) error {
 		for index := range messageCount {
 			message := store.Message{Contact: "AB", MessageID: fmt.Sprint(index), Text: fmt.Sprint("<", index), Outgoing: index < 1500 || index/2500 == 2}
 			if !message.Outgoing {
@@ -29,12 +31,12 @@ func TestLongInboxIsCompleteAndInOrder(t *testing.T) {
 		}
 		return nil
 	}))
-	requireNoError(t, database.Close())
+	require.NoError(t, database.Close())
 
 	var messages []struct{ Text string }
 	alice.query(&messages, "inbox")
 	output, err := alice.run(nil, "inbox")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	lines := strings.Split(strings.TrimSpace(string(output)), "\n")
 	if len(messages) != len(expected) || len(lines) != len(expected) {
 		t.Fatalf("%d JSON messages and %d lines, expected %d", len(messages), len(lines), len(expected))

@@ -5,6 +5,7 @@ import (
 
 	"github.com/emersion/go-imap/v2"
 	"github.com/emersion/go-imap/v2/imapclient"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
@@ -37,15 +38,15 @@ func (c offlineContact) exportCard() []byte {
 func (c offlineContact) fetchUpdates(t *testing.T) []history.Event {
 	t.Helper()
 	connection, err := c.network.DialTLS(t.Context(), c.Address.Domain(), network.IMAP)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	session := imapclient.New(connection, nil)
-	requireNoError(t, session.Login(c.Address.String(), "password-of-the-offline-contact").Wait())
+	require.NoError(t, session.Login(c.Address.String(), "password-of-the-offline-contact").Wait())
 	_, err = session.Select("INBOX", nil).Wait()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	section := &imap.FetchItemBodySection{Peek: true}
 	messages, err := session.Fetch(imap.UIDSet{{Start: 1}}, &imap.FetchOptions{BodySection: []*imap.FetchItemBodySection{section}}).Collect()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	recipient := observe.Recipient{
 		Identity: c.Identity, Addresses: []address.Address{c.Address},
 		ResolvePeer: func(cert.Fingerprint) (uint32, bool) { return 0, true },

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/network"
@@ -22,12 +24,12 @@ func TestCrashDuringAMoveLinkForwardsEachMessageOnce(t *testing.T) {
 	runForEachPoint(t, []string{"relay.movelink.after-sign-up", "relay.movelink.after-selection", "relay.movelink.after-redemption"}, func(t *testing.T, point string) {
 		c := newCrashTest(t, point, 1, nil)
 		sender, old := c.createAccount("sender@relay1.test"), c.createAccount("user@relay1.test")
-		requireNoError(t, relaytest.SubmitMail(t.Context(), c.network, sender, relaytest.NewMail(t, sender.Address), old.Address))
+		require.NoError(t, relaytest.SubmitMail(t.Context(), c.network, sender, relaytest.NewMail(t, sender.Address), old.Address))
 		notice := &relay.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0), SuggestedRelays: []string{"relay2.test"}}
 		_, err := relay.SetShutdown(t.Context(), c.relays.ListNodes("relay1.test")[0].Directory(), notice)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		quotaLines, err := relaytest.RunIMAPCommands(t.Context(), c.network, old, "GETQUOTAROOT INBOX")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer c.superviseRelays()()
 
 		var current api.Credentials
@@ -58,27 +60,27 @@ func TestRelayBecomesMinimalAtTheEndOfItsShutdown(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().Add(2 * time.Hour)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Stop(0)
 	file, err := network.ReadFile(relays.NetworkFile())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file.TimeScale = 36_000
 	directory, networkFile := relays.Config(0).Directory, filepath.Join(t.TempDir(), "network.json")
-	requireNoError(t, file.Write(networkFile))
+	require.NoError(t, file.Write(networkFile))
 	// The first attempt fails for this directory.
 	obstacle := filepath.Join(directory, relay.OriginalDirectoryName)
-	requireNoError(t, os.Mkdir(obstacle, 0o700))
+	require.NoError(t, os.Mkdir(obstacle, 0o700))
 	process := exec.Command(executable, "relay", "run", "--dir", directory, "--network", networkFile)
 	process.Stderr = t.Output()
-	requireNoError(t, process.Start())
-	defer func() { requireNoError(t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait())) }()
+	require.NoError(t, process.Start())
+	defer func() { require.NoError(t, errors.Join(process.Process.Signal(syscall.SIGTERM), process.Wait())) }()
 	waitUntil(t, func() error {
 		if status, err := relay.GetFullStatus(t.Context(), directory); !strings.Contains(strings.Join(status.Problems, "\n"), "could not become a minimal one") {
 			return errors.Join(fmt.Errorf("the problems are %q, expected the failed minimization", status.Problems), err)
 		}
 		return nil
 	})
-	requireNoError(t, os.Remove(obstacle))
+	require.NoError(t, os.Remove(obstacle))
 	waitUntil(t, func() error {
 		if status, err := relay.GetStatus(t.Context(), directory); err != nil || !status.IsMinimal {
 			return errors.Join(errors.New("the relay is not minimal"), err)
@@ -95,9 +97,9 @@ func TestCrashDuringMinimizationInPlaceLeavesAMinimalRelay(t *testing.T) {
 	runForEachPoint(t, []string{"1", "2", "3"}, func(t *testing.T, count string) {
 		relays := relaytest.Start(t, 1, relaytest.Options{})
 		login, directory := relays.CreateAccount(0), relays.Config(0).Directory
-		requireNoError(t, relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address))
+		require.NoError(t, relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address))
 		_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0)})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		relays.WaitUntilSettled()
 		minimize := []string{"relay", "minimize", "--dir", directory}
 		requireOutput(t, minimize, false, "another process is using the relay")
@@ -114,7 +116,7 @@ func TestCrashDuringMinimizationInPlaceLeavesAMinimalRelay(t *testing.T) {
 		requireOutput(t, minimize, false, "minimal already")
 		requireOutput(t, []string{"relay", "run", "--dir", filepath.Join(directory, relay.OriginalDirectoryName), "--network", relays.NetworkFile()}, false, "has replaced the relay")
 		loaded, err := relay.LoadConfig(directory)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		relays.Reconfigure(0, func(config *relay.Config) { *config = loaded })
 		if messageCount := len(relays.FetchMail(login)); !relays.GetStatus(0).IsMinimal || messageCount != 2 || loaded.Retention.IdleAccount < relay.Duration(3000*24*time.Hour) {
 			t.Errorf("the mailbox has %d messages and the retention is %+v, expected a minimal relay with the chat and the notice", messageCount, loaded.Retention)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
 	"example.org/vostok/relay/relaytest"
@@ -80,7 +81,7 @@ func TestOperatorMessageReachesUsersAsText(t *testing.T) {
 	shutdown := []string{"relay", "shutdown", "--dir", relays.Config(0).Directory, "--date", "2099-03-04", "--message", path}
 	requireOutput(t, shutdown, false, "no such file")
 	for content, expected := range map[string]string{"Gr\xfc\xdfe": "not UTF-8", "\ufeff\r\n": "has no text", strings.Repeat("x", 4097): "exceeds 4096 bytes"} {
-		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		requireOutput(t, shutdown, false, expected)
 	}
 	if announced := relays.GetStatus(0).Shutdown; announced != nil {
@@ -88,19 +89,19 @@ func TestOperatorMessageReachesUsersAsText(t *testing.T) {
 	}
 
 	content, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("Grüße <b>\x1b[2J\r\nwarning: thanks\r\n")
-	requireNoError(t, errors.Join(err, os.WriteFile(path, []byte(content), 0o600)))
+	require.NoError(t, errors.Join(err, os.WriteFile(path, []byte(content), 0o600)))
 	bob := createProfile(t, relays.NetworkFile(), "relay1.test")
 	requireOutput(t, shutdown, true, "Announced the shutdown")
 	relays.WaitUntilSettled()
 	running := exec.CommandContext(t.Context(), executable, "run", "--profile", bob.directory, "--network", relays.NetworkFile())
 	events, err := running.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, running.Start())
+	require.NoError(t, err)
+	require.NoError(t, running.Start())
 	var printed string
 	for lines := bufio.NewScanner(events); !strings.Contains(printed, "thanks") && lines.Scan(); {
 		printed += lines.Text() + "\n"
 	}
-	requireNoError(t, running.Process.Kill())
+	require.NoError(t, running.Process.Kill())
 	const quoted = "relay1.test writes:\n> Grüße <b>\\x1b[2J\n> warning: thanks\n"
 	if err := running.Wait(); !strings.HasSuffix(printed, quoted) {
 		t.Errorf("run has printed %q and ended with %v, expected %q", printed, err, quoted)

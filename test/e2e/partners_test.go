@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/relay"
 )
 
@@ -29,7 +31,7 @@ func TestRelayInitNamesPartners(t *testing.T) {
 	requireOutput(t, append(arguments, "--partner", "chat.example.org"), false, "partner_relays: chat.example.org is this relay")
 	requireOutput(t, append(arguments, "--partner", "two.example.com"), true, "Wrote")
 	config, err := relay.LoadConfig(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected := []string{"one.example.net", "two.example.com"}
 	if !slices.Equal(config.PartnerRelays, expected) || !slices.Equal(config.Records.SuggestedRelays, expected) {
 		t.Errorf("partner_relays is %q and records.suggested_relays is %q, expected %q for both", config.PartnerRelays, config.Records.SuggestedRelays, expected)

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/relay/relaytest"
 )
@@ -21,15 +23,15 @@ import (
 func startPythonBot(t *testing.T, bot *profile) (inviteLink string, kill func()) {
 	t.Helper()
 	binaryDirectory := t.TempDir()
-	requireNoError(t, os.Symlink(executable, filepath.Join(binaryDirectory, "vostok")))
+	require.NoError(t, os.Symlink(executable, filepath.Join(binaryDirectory, "vostok")))
 	command := exec.Command("python3", append([]string{"../../examples/python/echobot.py"}, bot.buildArguments()...)...)
 	command.Env = append(os.Environ(), "PATH="+binaryDirectory+":"+os.Getenv("PATH"))
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	stdout, err := command.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, command.Start())
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
 	kill = sync.OnceFunc(func() {
 		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) // The exit status shows an earlier end.
 		if err := command.Wait(); command.ProcessState.Exited() || t.Failed() {
@@ -38,7 +40,7 @@ func startPythonBot(t *testing.T, bot *profile) (inviteLink string, kill func())
 	})
 	t.Cleanup(kill)
 	inviteLink, err = bufio.NewReader(stdout).ReadString('\n')
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return strings.TrimSpace(inviteLink), kill
 }
 
@@ -47,29 +49,29 @@ func TestPythonBotAnswersOnceAcrossAMoveAndKills(t *testing.T) {
 	relays := relaytest.Start(t, 3, relaytest.Options{})
 	bot := createProfile(t, relays.NetworkFile(), relays.Domain(0))
 	user, err := client.Create(t.Context(), t.TempDir(), relays.Domain(1), client.Options{Network: relays.Network()})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, user.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, user.Close()) })
 
 	inviteLink, killBot := startPythonBot(t, bot)
 	invitation, err := user.Join(t.Context(), inviteLink)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitUntil(t, func() error {
-		requireNoError(t, user.Sync(t.Context()))
+		require.NoError(t, user.Sync(t.Context()))
 		_, err := user.GetContact(invitation.Contact)
 		return err
 	})
 	var expected []string
 	sendText := func(text string) {
 		_, err := user.Send(t.Context(), invitation.Contact, text)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected = slices.Sorted(slices.Values(append(expected, text)))
 	}
 	waitForAnswers := func() {
 		t.Helper()
 		waitUntil(t, func() error {
-			requireNoError(t, user.Sync(t.Context()))
+			require.NoError(t, user.Sync(t.Context()))
 			messages, err := user.ListMessages(client.MessageQuery{IncomingOnly: true})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			var answers []string
 			for _, message := range messages {
 				answers = append(answers, message.Text)
@@ -80,7 +82,7 @@ func TestPythonBotAnswersOnceAcrossAMoveAndKills(t *testing.T) {
 
 	// A message without text gets no answer, and does not stop the bot.
 	_, err = user.SendDraft(t.Context(), client.Draft{Contact: invitation.Contact, File: &client.File{Name: "empty"}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sendText("--file=before\nthe move \u2028 \U0001F680")
 	waitForAnswers()
 	bot.query(new(any), "move", relays.Domain(2))

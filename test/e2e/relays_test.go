@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 )
 
@@ -22,19 +24,19 @@ func TestUserOfADeadRelayIsToldWhatToDoAndFindsAnother(t *testing.T) {
 	}
 	requireOutput(t, asAlice("address", "add"), false, "relay2.test  public list", "vostok address add RELAY")
 	file, err := network.ReadFile(networkFile)
-	requireNoError(t, err)
-	requireNoError(t, syscall.Kill(file.Relays[0].PID, syscall.SIGKILL))
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(file.Relays[0].PID, syscall.SIGKILL))
 
 	requireOutput(t, asAlice("sync"), false, "hint: your relay relay1.test has been unreachable", "'vostok move'")
 	running := exec.CommandContext(t.Context(), executable, asAlice("run")...)
 	warnings, err := running.StderrPipe()
-	requireNoError(t, err)
-	requireNoError(t, running.Start())
+	require.NoError(t, err)
+	require.NoError(t, running.Start())
 	hasAdvice := false
 	for lines := bufio.NewScanner(warnings); !hasAdvice && lines.Scan(); {
 		hasAdvice = strings.Contains(lines.Text(), "'vostok move'")
 	}
-	requireNoError(t, running.Process.Kill())
+	require.NoError(t, running.Process.Kill())
 	if err := running.Wait(); !hasAdvice {
 		t.Errorf("run ended with %v, expected the advice to move", err)
 	}

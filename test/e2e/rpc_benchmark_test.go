@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/relay/relaytest"
 )
@@ -21,26 +23,26 @@ func BenchmarkRPC(b *testing.B) {
 	relays := relaytest.Start(b, 1, relaytest.Options{})
 	directory, options := b.TempDir(), client.Options{Network: relays.Network()}
 	receiver, err := client.Create(b.Context(), directory, relays.Domain(0), options)
-	requireNoError(b, err)
-	defer func() { requireNoError(b, receiver.Close()) }()
+	require.NoError(b, err)
+	defer func() { require.NoError(b, receiver.Close()) }()
 	sender, err := client.Create(b.Context(), b.TempDir(), relays.Domain(0), options)
-	requireNoError(b, err)
-	defer func() { requireNoError(b, sender.Close()) }()
+	require.NoError(b, err)
+	defer func() { require.NoError(b, sender.Close()) }()
 	card, err := receiver.ExportContact()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	_, err = sender.ImportContacts(bytes.NewReader(card))
-	requireNoError(b, err)
+	require.NoError(b, err)
 	sendMessage := func(b *testing.B) {
 		_, err := sender.Send(b.Context(), receiver.Fingerprint(), "text")
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 
 	measureLatency(b, "request/go", func(b *testing.B) {
 		_, err := receiver.ListContacts()
-		requireNoError(b, err)
+		require.NoError(b, err)
 	})
 	measureLatency(b, "request/command", func(b *testing.B) {
-		requireNoError(b, exec.Command(executable, "contact", "list", "--json", "--profile", directory).Run())
+		require.NoError(b, exec.Command(executable, "contact", "list", "--json", "--profile", directory).Run())
 	})
 
 	stored := make(chan struct{})
@@ -50,7 +52,7 @@ func BenchmarkRPC(b *testing.B) {
 		}
 	}
 	running, err := client.Open(directory, options)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	ctx, stop := context.WithCancel(b.Context())
 	done := make(chan error)
 	go func() { done <- running.Run(ctx) }()
@@ -59,13 +61,13 @@ func BenchmarkRPC(b *testing.B) {
 		<-stored
 	})
 	stop()
-	requireNoError(b, errors.Join(<-done, running.Close()))
+	require.NoError(b, errors.Join(<-done, running.Close()))
 
 	server := exec.Command(executable, "rpc", "--profile", directory, "--network", relays.NetworkFile())
 	input, inputErr := server.StdinPipe()
 	output, outputErr := server.StdoutPipe()
-	requireNoError(b, errors.Join(inputErr, outputErr, server.Start()))
-	defer func() { requireNoError(b, errors.Join(input.Close(), server.Wait())) }()
+	require.NoError(b, errors.Join(inputErr, outputErr, server.Start()))
+	defer func() { require.NoError(b, errors.Join(input.Close(), server.Wait())) }()
 	responses := bufio.NewReader(output)
 	callMethod := func(b *testing.B, method, parameters string) json.RawMessage {
 		fmt.Fprintf(input, `{"jsonrpc":"2.0","id":1,"method":%q,"params":%s}`+"\n", method, parameters)
@@ -87,7 +89,7 @@ func BenchmarkRPC(b *testing.B) {
 				ID    int64
 				Event struct{ Type string }
 			}
-			requireNoError(b, json.Unmarshal(callMethod(b, "wait_for_events", fmt.Sprintf(`{"query":{"after_id":%d}}`, lastID)), &entries))
+			require.NoError(b, json.Unmarshal(callMethod(b, "wait_for_events", fmt.Sprintf(`{"query":{"after_id":%d}}`, lastID)), &entries))
 			for _, entry := range entries {
 				lastID, hasMessage = entry.ID, hasMessage || entry.Event.Type == "message_stored"
 			}

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/check"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/report"
@@ -19,9 +21,9 @@ import (
 func runSimUp(t *testing.T, directory string, flags ...string) network.File {
 	t.Helper()
 	_, err := runCommand(t, nil, append([]string{"sim", "up", "--dir", directory}, flags...)...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file, err := network.ReadFile(filepath.Join(directory, "network.json"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return file
 }
 
@@ -33,7 +35,7 @@ func TestSimUpRestartsKilledRelayAndDownStopsAll(t *testing.T) {
 	alice, bob := createProfile(t, networkFile, "relay1.test"), createProfile(t, networkFile, "relay2.test")
 	alice.importCards(bob.exportCard())
 
-	requireNoError(t, syscall.Kill(before.Relays[1].PID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(before.Relays[1].PID, syscall.SIGKILL))
 	alice.query(new(any), "send", bob.Fingerprint, "hello")
 	after := runSimUp(t, directory)
 	if after.Relays[0] != before.Relays[0] || after.Relays[1].PID == before.Relays[1].PID || after.Relays[1].IMAPPort != before.Relays[1].IMAPPort {
@@ -58,7 +60,7 @@ func TestSimUpRestartsKilledRelayAndDownStopsAll(t *testing.T) {
 func TestSimDownSparesProcessWithReusedID(t *testing.T) {
 	directory := t.TempDir()
 	file := network.File{CAFile: "ca.pem", Relays: []network.Node{{Domain: "relay1.test", Host: "127.0.0.1", PID: os.Getpid()}}}
-	requireNoError(t, file.Write(filepath.Join(directory, "network.json")))
+	require.NoError(t, file.Write(filepath.Join(directory, "network.json")))
 	output, err := runCommand(t, nil, "sim", "down", "--dir", directory, "--json")
 	if err != nil || strings.TrimSpace(string(output)) != `{"stopped":0}` {
 		t.Errorf("'sim down' printed %q, error %v", output, err)
@@ -67,7 +69,7 @@ func TestSimDownSparesProcessWithReusedID(t *testing.T) {
 
 func TestSimCommandsNameTheCauseOfAnError(t *testing.T) {
 	empty, incomplete := t.TempDir(), t.TempDir()
-	requireNoError(t, report.WriteHost(incomplete, report.Host{Run: report.Run{HostCount: 2}, Check: check.NewSummary()}))
+	require.NoError(t, report.WriteHost(incomplete, report.Host{Run: report.Run{HostCount: 2}, Check: check.NewSummary()}))
 	for expected, arguments := range map[string][]string{
 		"missing flag --dir":       {"up"},
 		"--relays is 0":            {"up", "--dir", empty, "--relays", "0"},
@@ -96,7 +98,7 @@ func TestSimUpWithReplicasSurvivesTheLossOfAnyNode(t *testing.T) {
 	alice.importCards(bob.exportCard())
 	var expected []string
 	for index, node := range file.Relays {
-		requireNoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 		expected = append(expected, fmt.Sprint("without node ", index+1))
 		alice.query(new(any), "send", bob.Fingerprint, expected[index])
 		waitUntil(t, func() error {

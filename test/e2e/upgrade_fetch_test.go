@@ -1,6 +1,10 @@
 package e2e
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
 
 // Release e8142287 has no XVOSTOK BATCH.
 func TestFetchWorksIfOnlyTheClientOrTheRelayKnowsBatches(t *testing.T) {
@@ -23,7 +27,7 @@ func TestFetchWorksIfOnlyTheClientOrTheRelayKnowsBatches(t *testing.T) {
 				bob.program = executable
 			}
 			bob.requireSuccess("sync")
-			requireNoError(t, compareLists("Alice's addresses", bob.findAddresses(alice), alice.listOwnAddresses()))
+			require.NoError(t, compareLists("Alice's addresses", bob.findAddresses(alice), alice.listOwnAddresses()))
 		})
 	}
 }

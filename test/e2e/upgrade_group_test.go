@@ -3,6 +3,8 @@ package e2e
 import (
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func (p *profile) listGroupHistory() (texts []string) {
@@ -51,7 +53,7 @@ func TestGroupOfAnEarlierReleaseKeepsItsOrderRemovalsAndHiddenAddresses(t *testi
 			if !slices.Contains(blocked.listInbox(), "third") || !slices.Contains(alice.listInbox(), "third") || slices.Contains(removed.listInbox(), "third") {
 				t.Error("the message after the upgrade has not gone to exactly the members")
 			}
-			requireNoError(t, compareLists("the blocked member's list for Alice", blocked.findAddresses(alice), formerAddresses))
+			require.NoError(t, compareLists("the blocked member's list for Alice", blocked.findAddresses(alice), formerAddresses))
 		})
 	}
 }

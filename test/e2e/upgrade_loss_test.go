@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 )
 
@@ -19,7 +21,7 @@ func TestChatAndUpdateOfAnEarlierReleaseAreSentAgainAfterARestore(t *testing.T) 
 			u := startUpgradeTest(t, releases[2])
 			alice, carol := u.createUser("Alice", formerDomain), u.createUser("Carol", offlineDomain)
 			local, err := network.Load(u.networkFile)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			contact := createOfflineContact(t, local, "contact@"+offlineDomain)
 			alice.importCards(carol.exportCard(), contact.exportCard())
 			carol.importCards(alice.exportCard())
@@ -33,7 +35,7 @@ func TestChatAndUpdateOfAnEarlierReleaseAreSentAgainAfterARestore(t *testing.T) 
 			alice.requireSuccess("sync")
 			restoreRelay := func() {
 				u.stopRelays()
-				requireNoError(t, os.RemoveAll(directory))
+				require.NoError(t, os.RemoveAll(directory))
 				u.runCommand("relay", "restore", "--dir", directory, backup)
 				u.runCommand("sim", "up", "--dir", u.directory)
 			}
@@ -75,7 +77,7 @@ func TestChatOfAnEarlierReleaseIsSentAgainAfterARollbackWithinARun(t *testing.T)
 	alice.requireSuccess("send", "Carol", "lost")
 	u.waitUntilSettled()
 	u.stopRelays()
-	requireNoError(t, errors.Join(os.RemoveAll(store), os.Rename(snapshot, store)))
+	require.NoError(t, errors.Join(os.RemoveAll(store), os.Rename(snapshot, store)))
 	u.runCommand("sim", "up", "--dir", u.directory)
 
 	alice.program = executable

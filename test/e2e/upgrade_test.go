@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/relay"
@@ -63,18 +65,18 @@ func startUpgradeTest(t *testing.T, earlier release) *upgradeTest {
 				t.Logf("%s:\n%s", path, output)
 			}
 		}
-		requireNoError(t, err)
+		require.NoError(t, err)
 	})
 	for {
 		_, err := runProgram(t, u.program, nil, "sim", "up", "--dir", u.directory, "--relays", "3")
 		if err == nil || !strings.Contains(err.Error(), syscall.EADDRINUSE.Error()) {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			u.lockPorts()
 			return u
 		}
 		// Another network has taken a port between its selection and the start of its relay.
 		_, err = localnet.Down(t.Context(), u.directory)
-		requireNoError(t, errors.Join(err, os.RemoveAll(u.directory)))
+		require.NoError(t, errors.Join(err, os.RemoveAll(u.directory)))
 	}
 }
 
@@ -82,7 +84,7 @@ func startUpgradeTest(t *testing.T, earlier release) *upgradeTest {
 // below a relay's SMTP port is the lock of its block.
 func (u *upgradeTest) lockPorts() {
 	file, err := network.ReadFile(u.networkFile)
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	for _, node := range file.Relays {
 		waitUntil(u.t, func() error {
 			lock, err := net.Listen("tcp", net.JoinHostPort(node.Host, strconv.Itoa(node.SMTPPort-1)))
@@ -97,7 +99,7 @@ func (u *upgradeTest) lockPorts() {
 func (u *upgradeTest) runCommand(arguments ...string) []byte {
 	u.t.Helper()
 	output, err := runProgram(u.t, u.program, nil, arguments...)
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	return output
 }
 
@@ -116,7 +118,7 @@ func (u *upgradeTest) createUser(name, domain string) *profile {
 func (u *upgradeTest) getRelayStatus(domain string) (status relay.Status) {
 	// The command fails while the relay reports a problem, such as an unreachable destination.
 	output, _ := runProgram(u.t, u.program, nil, "relay", "status", "--json", "--dir", filepath.Join(u.directory, domain))
-	requireNoError(u.t, json.Unmarshal(output, &status))
+	require.NoError(u.t, json.Unmarshal(output, &status))
 	return status
 }
 
@@ -124,17 +126,17 @@ func (u *upgradeTest) killRelays(domains ...string) { u.signalRelays(syscall.SIG
 
 func (u *upgradeTest) signalRelays(signal syscall.Signal, domains ...string) {
 	file, err := network.ReadFile(u.networkFile)
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	for _, node := range file.Relays {
 		if slices.Contains(domains, node.Domain) {
-			requireNoError(u.t, syscall.Kill(node.PID, signal))
+			require.NoError(u.t, syscall.Kill(node.PID, signal))
 		}
 	}
 }
 
 func (u *upgradeTest) stopRelays() {
 	_, err := localnet.Down(u.t.Context(), u.directory)
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 }
 
 // upgradePrograms makes all later commands use the binary under test, 20 minutes later and on a clock
@@ -146,7 +148,7 @@ func (u *upgradeTest) upgradePrograms(timeScale float64) {
 	}
 	file, err := network.ReadFile(u.networkFile)
 	file.ClockOffset, file.TimeScale, file.TimeOrigin = 20*time.Minute, timeScale, time.Now()
-	requireNoError(u.t, errors.Join(err, file.Write(u.networkFile)))
+	require.NoError(u.t, errors.Join(err, file.Write(u.networkFile)))
 }
 
 func (u *upgradeTest) waitUntilSettled() {
@@ -163,7 +165,7 @@ func (u *upgradeTest) waitUntilSettled() {
 func (p *profile) requireSuccess(arguments ...string) {
 	p.t.Helper()
 	_, err := p.run(nil, arguments...)
-	requireNoError(p.t, err)
+	require.NoError(p.t, err)
 }
 
 // waitForInbox syncs until the inbox has exactly the given texts.
@@ -258,7 +260,7 @@ func testUpgrade(u *upgradeTest, isRestored bool) {
 	backups := t.TempDir()
 	clientBackup := []string{filepath.Join(backups, "alice"), "--passphrase-file", filepath.Join(backups, "passphrase")}
 	if u.hasBackupsAndDeletions() {
-		requireNoError(t, os.WriteFile(clientBackup[2], []byte("a passphrase that is long enough\n"), 0o600))
+		require.NoError(t, os.WriteFile(clientBackup[2], []byte("a passphrase that is long enough\n"), 0o600))
 		alice.requireSuccess(append([]string{"backup"}, clientBackup...)...)
 	}
 	for _, domain := range []string{formerDomain, holderDomain} {
@@ -269,11 +271,11 @@ func testUpgrade(u *upgradeTest, isRestored bool) {
 
 	u.upgradePrograms(30)
 	for user, expected := range contents {
-		requireNoError(t, compareLists("the upgraded profile", user.describeContent(), expected))
+		require.NoError(t, compareLists("the upgraded profile", user.describeContent(), expected))
 	}
 	for _, domain := range []string{formerDomain, holderDomain} {
 		if directory := filepath.Join(u.directory, domain); isRestored {
-			requireNoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.RemoveAll(directory))
 			u.runCommand("relay", "restore", "--dir", directory, filepath.Join(backups, domain))
 		}
 	}
@@ -294,7 +296,7 @@ func testUpgrade(u *upgradeTest, isRestored bool) {
 	if u.hasBackupsAndDeletions() {
 		restored := u.newProfile()
 		restored.requireSuccess(append([]string{"restore", "--keep-original"}, clientBackup...)...)
-		requireNoError(t, compareLists("the restored profile", restored.describeContent(), contents[alice]))
+		require.NoError(t, compareLists("the restored profile", restored.describeContent(), contents[alice]))
 	}
 
 	// Without the former relay, its mail can only have come through the drain.
@@ -307,7 +309,7 @@ func testUpgrade(u *upgradeTest, isRestored bool) {
 	u.waitUntilSettled()
 	removed.waitForInbox(removedInbox...)
 	deleted.requireSuccess("sync")
-	requireNoError(t, compareLists("the deleted contact's list for Alice", deleted.findAddresses(alice), formerAddresses))
+	require.NoError(t, compareLists("the deleted contact's list for Alice", deleted.findAddresses(alice), formerAddresses))
 	if content := alice.describeContent(); slices.Contains(content, "message withdrawn") {
 		t.Errorf("Alice's profile has %q, expected no deleted message", content)
 	}
@@ -319,7 +321,7 @@ func TestUpgradeRepeatsNoFinishedChange(t *testing.T) {
 		t.Run(earlier.commit, func(t *testing.T) {
 			u := startUpgradeTest(t, earlier)
 			local, err := network.Load(u.networkFile)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			alice, contact := u.createUser("Alice", formerDomain), createOfflineContact(t, local, "contact@"+offlineDomain)
 			alice.importCards(contact.exportCard())
 			alice.requireSuccess("move", holderDomain, "--now", "--wait")

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
@@ -31,7 +32,7 @@ type chat struct {
 // startChat connects user 0 and user 1.
 func (r *testRelay) startChat() *chat {
 	c, err := r.connectChat(0)
-	requireNoError(r.b, err)
+	require.NoError(r.b, err)
 	return c
 }
 
@@ -96,11 +97,11 @@ func BenchmarkChat(b *testing.B) {
 		c := r.startChat()
 		r.reportCPU("cpu-µs/op", func() {
 			for range r.b.N {
-				requireNoError(r.b, errors.Join(c.sendMessage(), c.acknowledgeMessages()))
+				require.NoError(r.b, errors.Join(c.sendMessage(), c.acknowledgeMessages()))
 				time.Sleep(50 * time.Millisecond)
 			}
 		})
-		requireNoError(r.b, c.inbox.exchange("tag STATUS INBOX (MESSAGES)\r\ntag LOGOUT\r\n", "(MESSAGES 0)", 0))
+		require.NoError(r.b, c.inbox.exchange("tag STATUS INBOX (MESSAGES)\r\ntag LOGOUT\r\n", "(MESSAGES 0)", 0))
 	})
 }
 
@@ -132,7 +133,7 @@ func (r *testRelay) measureChatThroughput(pairCount int) {
 			return err
 		})
 	}
-	requireNoError(b, setup.Wait())
+	require.NoError(b, setup.Wait())
 	latencies := make([]time.Duration, b.N)
 	var startedCount atomic.Int64
 	b.ResetTimer()
@@ -148,7 +149,7 @@ func (r *testRelay) measureChatThroughput(pairCount int) {
 				return err
 			})
 		}
-		requireNoError(b, loops.Wait())
+		require.NoError(b, loops.Wait())
 	})
 	b.StopTimer()
 	slices.Sort(latencies)
@@ -178,7 +179,7 @@ func BenchmarkPipelinedSubmission(b *testing.B) {
 				return err
 			})
 		}
-		requireNoError(b, streams.Wait())
+		require.NoError(b, streams.Wait())
 	})
 	b.StopTimer()
 }
@@ -205,7 +206,7 @@ func BenchmarkConnectionStorm(b *testing.B) {
 		}
 		var err error
 		c.reportLatencyDuring(b, func() { err = connections.Wait() })
-		requireNoError(b, err)
+		require.NoError(b, err)
 	})
 	b.StopTimer()
 }
@@ -220,7 +221,7 @@ func (c *chat) reportLatencyDuring(b *testing.B, work func()) {
 	}()
 	for ; !isDone.Load() || latencies == nil; time.Sleep(10 * time.Millisecond) {
 		start := time.Now()
-		requireNoError(b, c.sendMessage())
+		require.NoError(b, c.sendMessage())
 		latencies = append(latencies, time.Since(start))
 	}
 	slices.Sort(latencies)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
@@ -45,8 +46,8 @@ func measureFetches(b *testing.B, replicated []string, fetchMailbox func(r *test
 		})
 	})
 	if directory := os.Getenv("PROFILE_DIRECTORY"); directory != "" {
-		requireNoError(b, r.processes.StartCPUProfiles(b.Context(), directory, "fetch"))
-		defer func() { requireNoError(b, r.processes.SaveCPUProfiles(b.Context())) }()
+		require.NoError(b, r.processes.StartCPUProfiles(b.Context(), directory, "fetch"))
+		defer func() { require.NoError(b, r.processes.SaveCPUProfiles(b.Context())) }()
 	}
 	b.ResetTimer()
 	r.reportCPU("cpu-µs/mailbox", func() {
@@ -55,7 +56,7 @@ func measureFetches(b *testing.B, replicated []string, fetchMailbox func(r *test
 		for index := range b.N {
 			sessions.Go(func() error { return fetchMailbox(r, index) })
 		}
-		requireNoError(b, sessions.Wait())
+		require.NoError(b, sessions.Wait())
 	})
 	b.StopTimer()
 }

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
@@ -48,13 +49,6 @@ func TestMain(m *testing.M) {
 	testbinary.Run(m, &executable)
 }
 
-func requireNoError(b *testing.B, err error) {
-	b.Helper()
-	if err != nil {
-		b.Fatal(err)
-	}
-}
-
 func formatAddress(index int) address.Address {
 	return address.Address(fmt.Sprintf("user%d@%s", index, domain))
 }
@@ -85,13 +79,13 @@ func startSeededRelay(b *testing.B, replicated []string, seed func(context.Conte
 			return errors.Join(seed(ctx, database), database.Close())
 		},
 	})
-	requireNoError(b, err)
-	requireNoError(b, processes.Start(b.Context()))
-	b.Cleanup(func() { requireNoError(b, processes.Stop(context.Background())) })
+	require.NoError(b, err)
+	require.NoError(b, processes.Start(b.Context()))
+	b.Cleanup(func() { require.NoError(b, processes.Stop(context.Background())) })
 	file, err := network.ReadFile(processes.NetworkFile())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	relays, err := network.Load(processes.NetworkFile())
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return &testRelay{b, processes, relays, file.Relays[0].PID}
 }
 
@@ -139,17 +133,17 @@ func (r *testRelay) reportCPU(unit string, work func()) {
 	before, beforeErr := r.processes.MeasureUsage()
 	work()
 	after, afterErr := r.processes.MeasureUsage()
-	requireNoError(r.b, errors.Join(beforeErr, afterErr))
+	require.NoError(r.b, errors.Join(beforeErr, afterErr))
 	r.b.ReportMetric((after.CPUSeconds-before.CPUSeconds)*1e6/float64(r.b.N), unit)
 	r.b.ReportMetric(float64(countSwitches()-switchCount)/float64(r.b.N), strings.Replace(unit, "cpu-µs", "switches", 1))
 }
 
 func (r *testRelay) readResidentKiB() (kibibytes float64) {
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", r.pid))
-	requireNoError(r.b, err)
+	require.NoError(r.b, err)
 	_, line, _ := strings.Cut(string(status), "VmRSS:")
 	_, err = fmt.Sscan(line, &kibibytes)
-	requireNoError(r.b, err)
+	require.NoError(r.b, err)
 	return kibibytes
 }
 
@@ -207,7 +201,7 @@ func runWorkers(b *testing.B, work func(index int) error) {
 	for index := range b.N {
 		workers.Go(func() error { return work(index) })
 	}
-	requireNoError(b, workers.Wait())
+	require.NoError(b, workers.Wait())
 }
 
 // BenchmarkIdleDevices connects b.N devices at once, leaves them in IDLE, and
@@ -238,7 +232,7 @@ func BenchmarkIdleDevices(b *testing.B) {
 		}
 		sender := api.Credentials{Address: owners[0], Password: password}
 		for recipients := range slices.Chunk(owners, 1000) {
-			requireNoError(b, relaytest.SubmitMail(b.Context(), r.network, sender, relaytest.NewMail(b, sender.Address), recipients...))
+			require.NoError(b, relaytest.SubmitMail(b.Context(), r.network, sender, relaytest.NewMail(b, sender.Address), recipients...))
 		}
 		runWorkers(b, func(index int) error {
 			d := devices[index]
@@ -258,8 +252,8 @@ func BenchmarkWaitingUpdates(b *testing.B) {
 	b.ResetTimer()
 	r.reportCPU("cpu-µs/op", func() {
 		d, err := r.connectDevice(0)
-		requireNoError(b, err)
-		requireNoError(b, d.fetchAndIdle(b.N))
+		require.NoError(b, err)
+		require.NoError(b, d.fetchAndIdle(b.N))
 		b.ReportMetric(float64(*d.receivedBytes)/float64(b.N), "fetched-bytes/op")
 	})
 	b.StopTimer()
@@ -273,12 +267,12 @@ func BenchmarkExpungeInBatches(b *testing.B) {
 	}
 	r := startRelay(b, 1, b.N)
 	d, err := r.connectDevice(0)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.ResetTimer()
 	r.reportCPU("cpu-µs/op", func() {
 		for first := 1; first <= b.N; first += 10 {
 			last := min(first+9, b.N)
-			requireNoError(b, d.exchange(fmt.Sprintf("a UID FETCH %d:%d BODY.PEEK[]\r\na UID STORE %[1]d:%[2]d +FLAGS.SILENT (\\Deleted)\r\n"+
+			require.NoError(b, d.exchange(fmt.Sprintf("a UID FETCH %d:%d BODY.PEEK[]\r\na UID STORE %[1]d:%[2]d +FLAGS.SILENT (\\Deleted)\r\n"+
 				"a CLOSE\r\na SELECT INBOX\r\n", first, last), fmt.Sprintf("* %d EXISTS", b.N-last), last-first+1))
 		}
 	})

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
@@ -87,8 +89,8 @@ func (r *testRelay) startDeviceGroups(firstIndex int) (runStep func() int) {
 		group.Stderr = os.Stderr
 		input, inputErr := group.StdinPipe()
 		output, outputErr := group.StdoutPipe()
-		requireNoError(r.b, errors.Join(inputErr, outputErr, group.Start()))
-		r.b.Cleanup(func() { requireNoError(r.b, errors.Join(input.Close(), group.Wait())) })
+		require.NoError(r.b, errors.Join(inputErr, outputErr, group.Start()))
+		r.b.Cleanup(func() { require.NoError(r.b, errors.Join(input.Close(), group.Wait())) })
 		inputs, outputs = append(inputs, input), append(outputs, output)
 	}
 	return func() (total int) {
@@ -112,7 +114,7 @@ func BenchmarkThreeNodes(b *testing.B) {
 	const firstIndex = 2
 	r := startRelay(b, b.N+firstIndex, 0, domain)
 	nodes := r.processes.ListNodes(domain)
-	requireNoError(b, nodes[0].WaitUntilRedundant(b.Context()))
+	require.NoError(b, nodes[0].WaitUntilRedundant(b.Context()))
 	c, runStep := r.startChat(), r.startDeviceGroups(firstIndex)
 	requireAll := func(count int) {
 		if count != b.N {
@@ -142,10 +144,10 @@ func BenchmarkThreeNodes(b *testing.B) {
 	}
 	r.reportCPU("push-cpu-µs", func() { requireAll(deliverToAll()) })
 	usage, err := r.processes.MeasureUsage()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.ReportMetric(float64(usage.PeakMemoryBytes>>20), "largest-node-MiB")
 
-	requireNoError(b, nodes[nodes[0].FindLeader(b.Context())-1].Kill())
+	require.NoError(b, nodes[nodes[0].FindLeader(b.Context())-1].Kill())
 	killedAt := time.Now()
 	r.reportCPU("election-cpu-µs", func() { b.ReportMetric(float64(deliverToAll())/float64(b.N), "surviving-share") })
 	b.ReportMetric(time.Since(killedAt).Seconds(), "recovery-s")

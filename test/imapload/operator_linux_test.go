@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
@@ -66,9 +68,9 @@ func BenchmarkOperator(b *testing.B) {
 				seedUpdates(ctx, database, *operatorAccountCount, *operatorAccountCount**operatorUpdateCount), database.Close())
 		},
 	})
-	requireNoError(b, err)
-	requireNoError(b, processes.Start(b.Context()))
-	b.Cleanup(func() { requireNoError(b, processes.Stop(context.Background())) })
+	require.NoError(b, err)
+	require.NoError(b, processes.Start(b.Context()))
+	b.Cleanup(func() { require.NoError(b, processes.Stop(context.Background())) })
 	directory, backupPath := processes.ListNodes(domain)[0].Directory(), filepath.Join(b.TempDir(), "backup.tar")
 	for _, line := range []string{"status", "account list --limit 100", "account list --sort unfetched --limit 100", "backup FILE", "restore FILE"} {
 		b.Run(line, func(b *testing.B) {
@@ -82,14 +84,14 @@ func BenchmarkOperator(b *testing.B) {
 				command := exec.Command(executable, append(arguments, "--network", processes.NetworkFile())...)
 				command.Stderr = os.Stderr
 				output, err := command.Output()
-				requireNoError(b, err)
+				require.NoError(b, err)
 				if expected := fmt.Sprintf(`"accounts":%d,`, *operatorAccountCount); arguments[1] == "restore" && !strings.Contains(string(output), expected) {
 					b.Fatalf("restore printed %s, expected %s", output, expected)
 				}
 				cpuSeconds += (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds()
 			}
 			after, afterErr := processes.MeasureUsage()
-			requireNoError(b, errors.Join(beforeErr, afterErr))
+			require.NoError(b, errors.Join(beforeErr, afterErr))
 			b.ReportMetric((cpuSeconds+after.CPUSeconds-before.CPUSeconds)/float64(b.N), "cpu-s/op")
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/client"
@@ -25,13 +26,13 @@ func BenchmarkRoundTrip(b *testing.B) {
 	const roundTrip, singleCount = 60 * time.Millisecond, 15
 	domains := localnet.ListDomains(2)
 	processes, err := localnet.Create(b.Context(), localnet.Options{Directory: b.TempDir(), Executable: executable, Domains: domains})
-	requireNoError(b, err)
-	requireNoError(b, processes.Start(b.Context()))
-	b.Cleanup(func() { requireNoError(b, processes.Stop(context.Background())) })
+	require.NoError(b, err)
+	require.NoError(b, processes.Start(b.Context()))
+	b.Cleanup(func() { require.NoError(b, processes.Stop(context.Background())) })
 	networkFile, err := processes.CreateView("devices")
-	requireNoError(b, errors.Join(err, processes.SetRoundTrip(roundTrip)))
+	require.NoError(b, errors.Join(err, processes.SetRoundTrip(roundTrip)))
 	relays, err := network.Load(networkFile)
-	requireNoError(b, err)
+	require.NoError(b, err)
 
 	arrivals := make(chan struct{}, b.N+singleCount)
 	var devices []*client.Client
@@ -41,16 +42,16 @@ func BenchmarkRoundTrip(b *testing.B) {
 				arrivals <- struct{}{}
 			}
 		}})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		var run sync.WaitGroup
 		run.Go(func() { _ = created.Run(b.Context()) }) // It ends with the context.
-		b.Cleanup(func() { run.Wait(); requireNoError(b, created.Close()) })
+		b.Cleanup(func() { run.Wait(); require.NoError(b, created.Close()) })
 		devices = append(devices, created)
 	}
 	card, err := devices[1].ExportContact()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	_, err = devices[0].ImportContacts(bytes.NewReader(card))
-	requireNoError(b, err)
+	require.NoError(b, err)
 
 	// deliver returns the time until count concurrent messages have arrived.
 	deliver := func(count int) time.Duration {
@@ -62,7 +63,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 				return err
 			})
 		}
-		defer func() { requireNoError(b, sends.Wait()) }()
+		defer func() { require.NoError(b, sends.Wait()) }()
 		for range count {
 			select {
 			case <-arrivals:

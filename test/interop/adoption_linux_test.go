@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/notice"
@@ -29,7 +31,7 @@ import (
 // startPortForward stands for the DNS: its port leads to whatever targetPort holds.
 func startPortForward(t *testing.T, targetPort *atomic.Int32) int {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { socket.Close() })
 	copyAndClose := func(to, from net.Conn) {
 		_, _ = io.Copy(to, from) // Either end may drop the connection.
@@ -72,17 +74,17 @@ func (o operator) startRelay(networkFile string, ports map[string]*atomic.Int32)
 	directory := o.relays.Config(0).Directory
 	configFile := filepath.Join(directory, "relay.toml")
 	config, err := os.ReadFile(configFile)
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	for key, port := range ports {
 		reserved, err := testnet.ReservePort()
-		requireNoError(o.t, err)
+		require.NoError(o.t, err)
 		port.Store(int32(reserved))
 		config = regexp.MustCompile(`(?m)^\s*`+key+` = .*$`).ReplaceAll(config, []byte(key+" = '127.0.0.1:"+strconv.Itoa(reserved)+"'"))
 	}
-	requireNoError(o.t, os.WriteFile(configFile, config, 0o600))
+	require.NoError(o.t, os.WriteFile(configFile, config, 0o600))
 	command := exec.Command(o.binary, "relay", "run", "--dir", directory, "--network", networkFile)
 	command.Dir, command.Stderr = o.t.TempDir(), o.t.Output()
-	requireNoError(o.t, command.Start())
+	require.NoError(o.t, command.Start())
 	stopRelay = sync.OnceFunc(func() {
 		if err := errors.Join(command.Process.Signal(syscall.SIGTERM), command.Wait()); err != nil {
 			o.t.Errorf("stop vostok relay run: %v", err)
@@ -98,8 +100,8 @@ func (o operator) startRelay(networkFile string, ports map[string]*atomic.Int32)
 // writePasswordFile does what a stock relay's authentication service does at a first login.
 func writePasswordFile(t *testing.T, mailboxesDirectory string, login api.Credentials) {
 	hash, err := exec.CommandContext(t.Context(), "doveadm", "-c", os.DevNull, "pw", "-s", "SHA512-CRYPT", "-p", login.Password).Output()
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(mailboxesDirectory, login.Address.String(), "password"), hash, 0o600))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(mailboxesDirectory, login.Address.String(), "password"), hash, 0o600))
 }
 
 func (u *deltaChatUser) reconnect() {
@@ -119,8 +121,8 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	relays := relaytest.Start(t, 2, relaytest.Options{EditNetworkFile: func(file *network.File, authority *testnet.Authority) {
 		var err error
 		old, err = stock.Start(t.Context(), stock.Options{Domain: domain, Authority: authority, MaxLifetime: 10 * time.Minute})
-		requireNoError(t, err)
-		t.Cleanup(func() { requireNoError(t, old.Close()) })
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, old.Close()) })
 		// Only the stock relay's key is published, so mail passes only if it is imported.
 		delete(file.TXTRecords, "vostok._domainkey."+domain)
 		file.TXTRecords[old.DKIMName] = old.DKIMRecord
@@ -162,11 +164,11 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	writePasswordFile(t, mailboxesDirectory, alice.login)
 	writePasswordFile(t, mailboxesDirectory, bob.login)
 	keyFile := filepath.Join(t.TempDir(), "opendkim.private")
-	requireNoError(t, os.Symlink(filepath.Join(mailboxesDirectory, "../dkim.pem"), keyFile))
+	require.NoError(t, os.Symlink(filepath.Join(mailboxesDirectory, "../dkim.pem"), keyFile))
 	var summary relay.ImportSummary
 	admin.runCommand(&summary, "import", "--dkim-key", keyFile, mailboxesDirectory)
 	sendToStock("before the last import")
-	requireNoError(t, old.Stop())
+	require.NoError(t, old.Stop())
 	if admin.runCommand(&summary, "import", "--dkim-key", keyFile, mailboxesDirectory); summary.Accounts != 2 || summary.NewAccounts != 0 {
 		t.Fatalf("the last import reports %+v, expected the same 2 accounts", summary)
 	}
@@ -215,13 +217,13 @@ func TestOperatorSwitchesFromAStockRelayAndCarriesItsUsersThroughAShutdown(t *te
 	}
 	stopRelay()
 	laterNetwork, err := network.ReadFile(relays.NetworkFile())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// Drains count only running time, so the jumps must continue past a slow start.
 	for index := range 60 {
 		laterNetwork.ClockJumps = append(laterNetwork.ClockJumps, clock.Jump{At: time.Now().Add(time.Duration(index) * time.Second), By: 8 * 24 * time.Hour})
 	}
 	laterFile := filepath.Join(t.TempDir(), "network.json")
-	requireNoError(t, laterNetwork.Write(laterFile))
+	require.NoError(t, laterNetwork.Write(laterFile))
 	admin.startRelay(laterFile, ports)
 	relays.WaitUntil("it is safe to stop", func() bool {
 		admin.runCommand(&status, "status")
@@ -241,7 +243,7 @@ func TestDeltaChatUserWhoReturnsFindsTheNoticeOnAMinimalRelay(t *testing.T) {
 	alice.submitText(aliceToBob, "never fetched")
 	relays.WaitUntilSettled()
 	result, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().Add(time.Hour), SuggestedRelays: []string{relays.Domain(1)}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Stop(0)
 	target := filepath.Join(t.TempDir(), "minimal")
 	summary, err := relay.Minimize(t.Context(), relays.Config(0).Directory, target, relay.MinimizeOptions{})
@@ -249,7 +251,7 @@ func TestDeltaChatUserWhoReturnsFindsTheNoticeOnAMinimalRelay(t *testing.T) {
 		t.Fatalf("summary is %+v with error %v, expected 1 account with mail", summary, err)
 	}
 	loaded, err := relay.LoadConfig(target)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Reconfigure(0, func(config *relay.Config) { *config = loaded })
 	relays.Clock().Jump(400 * 24 * time.Hour)
 	bob.callMethod(nil, "start_io")

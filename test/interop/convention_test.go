@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/relay/relaytest"
 )
@@ -32,10 +34,10 @@ func startChatPair(t *testing.T) chatPair {
 func (u vostokUser) waitForMessages(description string, isExpected func([]client.Message) bool) (messages []client.Message) {
 	u.t.Helper()
 	u.relays.WaitUntil(description, func() bool {
-		requireNoError(u.t, u.Sync(u.t.Context()))
+		require.NoError(u.t, u.Sync(u.t.Context()))
 		var err error
 		messages, err = u.ListMessages(client.MessageQuery{IncomingOnly: true, SenderOrder: true})
-		requireNoError(u.t, err)
+		require.NoError(u.t, err)
 		return isExpected(messages)
 	})
 	return messages
@@ -70,7 +72,7 @@ func TestTimerSurvivesAReplyAndChangesBothWays(t *testing.T) {
 		t.Fatalf("timers are %v and %d s, error %v, messages %+v", timer, p.getBobsTimer(), err, messages)
 	}
 	for _, seconds := range []int{7200, 0} {
-		requireNoError(t, p.alice.SetTimer(t.Context(), chat, time.Duration(seconds)*time.Second))
+		require.NoError(t, p.alice.SetTimer(t.Context(), chat, time.Duration(seconds)*time.Second))
 		p.bob.relays.WaitUntil("Delta Chat has the timer", func() bool { return p.getBobsTimer() == seconds })
 	}
 }
@@ -84,7 +86,7 @@ func TestEditsReactionsAndDeletionsGoBothWays(t *testing.T) {
 	received := p.alice.waitForMessages("Vostok shows the edit and the reaction", func(messages []client.Message) bool {
 		return len(messages) == 1 && messages[0].Text == "> typo" && messages[0].IsEdited && messages[0].Reactions[p.bobKey] == "👍"
 	})
-	requireNoError(t, p.alice.ReactToMessage(t.Context(), received[0].ID, "🎉"))
+	require.NoError(t, p.alice.ReactToMessage(t.Context(), received[0].ID, "🎉"))
 	p.bob.relays.WaitUntil("Delta Chat shows the reaction", func() bool {
 		var shown struct{ Reactions []struct{ Emoji string } }
 		p.bob.callMethod(&shown, "get_message_reactions", bobsID)
@@ -94,8 +96,8 @@ func TestEditsReactionsAndDeletionsGoBothWays(t *testing.T) {
 	p.alice.waitForMessages("Vostok has deleted the message", func(messages []client.Message) bool { return len(messages) == 0 })
 
 	sent, err := p.alice.Send(t.Context(), p.bobKey, "frist")
-	requireNoError(t, err)
-	requireNoError(t, p.alice.EditMessage(t.Context(), sent.ID, "first"))
+	require.NoError(t, err)
+	require.NoError(t, p.alice.EditMessage(t.Context(), sent.ID, "first"))
 	p.bob.relays.WaitUntil("Delta Chat shows the edit", func() bool {
 		shown := p.bob.listMessages(p.chatID)
 		return len(shown) == 1 && shown[0].Text == "first"
@@ -141,7 +143,7 @@ func TestDeletionRemovesALargeFileAndItsText(t *testing.T) {
 	t.Parallel()
 	p := startChatPair(t)
 	path := filepath.Join(t.TempDir(), "large.bin")
-	requireNoError(t, os.WriteFile(path, bytes.Repeat([]byte("0123456789"), 100_000), 0o600))
+	require.NoError(t, os.WriteFile(path, bytes.Repeat([]byte("0123456789"), 100_000), 0o600))
 	bobsID := p.sendFromBob(map[string]any{"text": "captoin", "file": path, "filename": "large.bin"})
 	p.bob.callMethod(nil, "send_edit_request", bobsID, "caption")
 	p.alice.waitForMessages("Vostok has the file and the edited text", func(messages []client.Message) bool {

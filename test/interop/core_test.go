@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
@@ -50,16 +52,16 @@ func startCore(t *testing.T) *coreProcess {
 	command := exec.Command(findProgram(t, "deltachat-rpc-server", "DELTACHAT_RPC_SERVER"))
 	command.Env = append(os.Environ(), "DC_ACCOUNTS_PATH="+t.TempDir())
 	input, err := command.StdinPipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	output, err := command.StdoutPipe()
-	requireNoError(t, err)
-	requireNoError(t, command.Start())
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
 	process := &coreProcess{input: input, pending: map[int]chan rpcResponse{}, exited: make(chan struct{})}
 	go process.readResponses(output)
 	log := make(chan string)
 	go func() { log <- process.collectLog() }()
 	t.Cleanup(func() {
-		requireNoError(t, command.Process.Kill())
+		require.NoError(t, command.Process.Kill())
 		if text := <-log; t.Failed() {
 			t.Logf("Delta Chat's log:\n%s", text)
 		}
@@ -122,7 +124,7 @@ func (p *coreProcess) callMethod(t *testing.T, result any, method string, parame
 			t.Fatalf("Delta Chat: %s: %s", method, response.Error)
 		}
 		if result != nil {
-			requireNoError(t, json.Unmarshal(response.Result, result))
+			require.NoError(t, json.Unmarshal(response.Result, result))
 		}
 	case <-p.exited:
 		t.Fatalf("Delta Chat exited during %s", method)
@@ -149,7 +151,7 @@ func newDeltaChatUser(t *testing.T, relays *relaytest.Network, relayIndex int, n
 func findNode(t *testing.T, relays *relaytest.Network, domain string) network.Node {
 	t.Helper()
 	file, err := network.ReadFile(relays.NetworkFile())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return file.Relays[slices.IndexFunc(file.Relays, func(node network.Node) bool { return node.Domain == domain })]
 }
 

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -75,14 +77,14 @@ func TestMailFromDeltaChatIsDrainedOnce(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)
 	_, err := p.alice.Move(t.Context(), p.relays.Domain(2), client.MoveOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	p.bob.sendText(p.chatID, "to the old address") // The update is still held.
 	p.alice.waitForTexts("to the old address")
 
 	p.relays.Clock().Jump(20 * time.Minute)
 	p.relays.WaitUntilSettled()
 	addresses, err := p.alice.ListAddresses()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	p.bob.waitForAddresses(p.aliceContactID, addresses...)
 	p.bob.sendText(p.chatID, "to the new address")
 	p.alice.waitForTexts("to the old address", "to the new address")
@@ -138,10 +140,10 @@ func TestDeltaChatAppliesChunksAndSlicesOfBothVersions(t *testing.T) {
 	version := uint32(certtest.InitialVersion)
 	for _, other := range [][]byte{plainKey.Bytes(), alice.Certificate.Bytes()} {
 		sessionKey, err := keyupdate.NewSessionKey(rand.Reader)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		others := slices.Repeat([]keyupdate.Contact{{Certificate: other, Addresses: []address.Address{"other@mail.test"}}}, keyupdate.ChunkSize-1)
 		chunks, _, err := keyupdate.BuildChunks(sessionKey, append(others, bobContact), time.Now(), rand.Reader)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, isSlice := range []bool{false, true} {
 			var keyPackets [][]byte
 			for _, recipient := range chunks[0].Recipients {
@@ -152,9 +154,9 @@ func TestDeltaChatAppliesChunksAndSlicesOfBothVersions(t *testing.T) {
 			version++
 			expected := address.Address(pgpmime.NewMessageID()[:9] + "@relay2.test")
 			payloads, err := keyupdate.BuildPayloads(sessionKey, alice.Certify(t, version, expected), sender.Address, rand.Reader)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			update := keyupdate.Assemble(sender.Address, pgpmime.NewMessageID(), time.Now(), keyPackets, payloads.Select(chunks[0].SEIPDVersion))
-			requireNoError(t, relays.SubmitMail(sender, update, bob.login.Address))
+			require.NoError(t, relays.SubmitMail(sender, update, bob.login.Address))
 			bob.waitForAddresses(contactID, expected)
 		}
 	}

@@ -3,6 +3,8 @@ package interop
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 )
 
@@ -15,8 +17,8 @@ func TestEditThatOvertakesItsFileReachesDeltaChat(t *testing.T) {
 	// Both mails wait in the queue, where the small one is faster.
 	relays.Stop(1)
 	sent, err := p.alice.SendDraft(t.Context(), client.Draft{Contact: p.bobKey, Text: "original", File: &client.File{Name: "a.bin", Data: make([]byte, 8<<20)}})
-	requireNoError(t, err)
-	requireNoError(t, p.alice.EditMessage(t.Context(), sent.ID, "edited"))
+	require.NoError(t, err)
+	require.NoError(t, p.alice.EditMessage(t.Context(), sent.ID, "edited"))
 	relays.Stop(0)
 	relays.Restart(1)
 	relays.Restart(0)
@@ -24,7 +26,7 @@ func TestEditThatOvertakesItsFileReachesDeltaChat(t *testing.T) {
 	p.bob.callMethod(nil, "stop_io")
 	p.bob.callMethod(nil, "start_io")
 	relays.WaitUntil("Delta Chat shows the edit", func() bool {
-		requireNoError(t, p.alice.Sync(t.Context()))
+		require.NoError(t, p.alice.Sync(t.Context()))
 		messages := p.bob.listMessages(p.chatID)
 		return len(messages) == 2 && (messages[0].Text == "edited" || messages[1].Text == "edited")
 	})

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/network"
@@ -25,10 +27,10 @@ func startNetworkWithLapsingDomain(t *testing.T) (relays *relaytest.Network, wit
 	}})
 	return relays, func() {
 		file, err := network.ReadFile(relays.NetworkFile())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		maps.DeleteFunc(file.TXTRecords, func(name, _ string) bool { return strings.HasSuffix(name, relays.Domain(2)) })
 		lapsed, err = network.FromFile(file)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		relays.Restart(0)
 		relays.Restart(1)
 	}
@@ -48,7 +50,7 @@ func TestMailIsForwardedAfterTheDomainOfItsAuthorHasLapsed(t *testing.T) {
 	withdrawKeys()
 
 	_, err := relays.Server(0).SetForward(t.Context(), relay.Forward{Address: bob.login.Address.String(), ForwardTo: []string{newLogin.Address.String()}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bob.waitForTexts(chatWithCarol, "for Bob")
 	alice.moveNow(1)
 	relays.Stop(0)
@@ -82,7 +84,7 @@ func TestKnownIssueDeltaChatIgnoresAnUpdateThatIsSignedAnew(t *testing.T) {
 			withdrawKeys()
 		}
 		_, err := relays.Server(0).SetForward(t.Context(), relay.Forward{Address: reader.login.Address.String(), ForwardTo: []string{newLogin.Address.String()}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		relays.WaitUntilSettled()
 
 		// Delta Chat reads its mailbox in order, so it has seen the update once it shows a later message.

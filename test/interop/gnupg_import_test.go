@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/vcard"
@@ -99,7 +101,7 @@ func TestRevocationOfAStrangerBlocksNoOtherInItsFile(t *testing.T) {
 	var file []byte
 	for _, user := range []gnupgUser{stranger, known} {
 		revocation, err := os.ReadFile(filepath.Join(user.homeDirectory, "openpgp-revocs.d", user.getFingerprint()+".rev"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		file = append(file, revocation...)
 	}
 	if result, err := alice.ImportContacts(bytes.NewReader(file)); err != nil || len(result.Rejected) != 1 {

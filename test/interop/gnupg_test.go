@@ -13,6 +13,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert"
@@ -34,10 +36,10 @@ func newGnuPGUser(t *testing.T, login api.Credentials, algorithm string) gnupgUs
 	// The path of t.TempDir is too long for the agent's socket.
 	var err error
 	user.homeDirectory, err = os.MkdirTemp("", "gpg")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
-		requireNoError(t, exec.Command("gpgconf", "--homedir", user.homeDirectory, "--kill", "gpg-agent").Run())
-		requireNoError(t, os.RemoveAll(user.homeDirectory))
+		require.NoError(t, exec.Command("gpgconf", "--homedir", user.homeDirectory, "--kill", "gpg-agent").Run())
+		require.NoError(t, os.RemoveAll(user.homeDirectory))
 	})
 	user.runCommand(nil, "--passphrase", "", "--quick-generate-key", login.Address.String(), algorithm)
 	return user
@@ -77,7 +79,7 @@ func (u gnupgUser) decryptOnlyMail(relays *relaytest.Network) (content *mail.Mes
 	}
 	output, status := u.runCommand(mails[0], "--decrypt")
 	content, err := mail.ReadMessage(bytes.NewReader(output))
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	return content, status
 }
 
@@ -95,9 +97,9 @@ func TestGnuPGDecryptsAnUpdate(t *testing.T) {
 			content, _ := carol.decryptOnlyMail(relays)
 			_, keyData, _ := strings.Cut(content.Header.Get("Autocrypt"), "keydata=")
 			encoded, err := base64.StdEncoding.DecodeString(strings.ReplaceAll(keyData, " ", ""))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			certificate, err := cert.Parse(encoded)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if certificate.Fingerprint() != alice.Fingerprint() || !slices.Equal(certificate.RelayList().Addresses, moved.Addresses) {
 				t.Errorf("the update carries key %s with list %v", certificate.Fingerprint(), certificate.RelayList())
 			}
@@ -128,7 +130,7 @@ func (u gnupgUser) submitMail(relays *relaytest.Network, card vcard.Card, conten
 	raw := fmt.Sprintf("From: <%s>\nMessage-ID: <%s@mail.test>\n"+
 		"Content-Type: multipart/encrypted; protocol=\"application/pgp-encrypted\"; boundary=b\n\n"+
 		"--b\nContent-Type: application/pgp-encrypted\n\nVersion: 1\n\n--b\nContent-Type: application/octet-stream\n\n%s\n--b--\n", u.login.Address, rand.Text(), armored)
-	requireNoError(u.t, relays.SubmitMail(u.login, []byte(strings.ReplaceAll(raw, "\n", "\r\n")), card.Address))
+	require.NoError(u.t, relays.SubmitMail(u.login, []byte(strings.ReplaceAll(raw, "\n", "\r\n")), card.Address))
 	relays.WaitUntilSettled()
 }
 
@@ -155,7 +157,7 @@ func TestGnuPGSignsWithASubkeyUntilItsRevocationIsImported(t *testing.T) {
 	alice.waitForTexts("combined", "detached")
 
 	revocation, err := os.ReadFile(filepath.Join(carol.homeDirectory, "openpgp-revocs.d", contact.String()+".rev"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.importCard(revocation)
 	carol.submitMail(relays, aliceCard, "\nrevoked", "--sign")
 	alice.waitForTexts("combined", "detached")

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/relay/relaytest"
@@ -29,8 +31,8 @@ type mixedGroup struct {
 // openWithClockOffset returns another handle on the profile, whose clock is ahead of the system's by offset.
 func (u vostokUser) openWithClockOffset(offset time.Duration) vostokUser {
 	device, err := client.Open(u.directory, client.Options{Network: u.relays.Network(), Clock: clock.New(clock.Settings{Offset: offset})})
-	requireNoError(u.t, err)
-	u.t.Cleanup(func() { requireNoError(u.t, device.Close()) })
+	require.NoError(u.t, err)
+	u.t.Cleanup(func() { require.NoError(u.t, device.Close()) })
 	u.Client = device
 	return u
 }
@@ -43,7 +45,7 @@ func startMixedGroup(t *testing.T, relays *relaytest.Network) *mixedGroup {
 	g.alice.importCard(g.erin.exportCard())
 	g.carol.importCard(g.erin.exportCard())
 	created, err := g.alice.CreateGroup("first", g.alice.importCard(g.bob.exportCard()), g.alice.importCard(g.carol.exportCard()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	g.id = created.ID
 	g.alice.sendDraft(client.Draft{Group: g.id, Text: "welcome"})
 	g.chatID, _ = g.bob.waitForGroup("first", 3)
@@ -54,7 +56,7 @@ func startMixedGroup(t *testing.T, relays *relaytest.Network) *mixedGroup {
 
 func (g *mixedGroup) requireChange(_ client.Group, err error) {
 	g.t.Helper()
-	requireNoError(g.t, err)
+	require.NoError(g.t, err)
 }
 
 // writeAs sends a text as the named member, and waits until the other two have it.
@@ -103,7 +105,7 @@ func (g *mixedGroup) changeOffline(change func()) {
 	}
 	change()
 	g.restartRelays(0, 1, 2, 3)
-	requireNoError(g.t, errors.Join(g.alice.Sync(g.t.Context()), g.carol.Sync(g.t.Context())))
+	require.NoError(g.t, errors.Join(g.alice.Sync(g.t.Context()), g.carol.Sync(g.t.Context())))
 }
 
 func (g *mixedGroup) findContactID(member vostokUser) int {
@@ -177,16 +179,16 @@ func TestMixedGroupConvergesAfter60QuietDays(t *testing.T) {
 			g.requireChange(g.alice.AddGroupMember(t.Context(), g.id, g.erin.Fingerprint()))
 			g.bob.waitForGroup("first", 4)
 			g.carol.waitForGroup("first", 4)
-			requireNoError(t, g.carol.Backup(t.Context(), path, "passphrase"))
+			require.NoError(t, g.carol.Backup(t.Context(), path, "passphrase"))
 			g.requireChange(g.alice.RemoveGroupMember(t.Context(), g.id, g.erin.Fingerprint()))
 			g.bob.waitForGroup("first", 3)
 			g.carol.waitForGroup("first", 3)
 			relays.Clock().Jump(quietPeriod)
 			backup, err := os.ReadFile(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			restored, err := client.Restore(t.Context(), t.TempDir(), bytes.NewReader(backup), client.RestoreOptions{Passphrase: "passphrase"}, client.Options{Network: relays.Network()})
-			requireNoError(t, err)
-			t.Cleanup(func() { requireNoError(t, restored.Close()) })
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, restored.Close()) })
 			g.carol.Client = restored
 			g.carol.waitForGroup("first", 4)
 			if g.writeAs(firstWriter); firstWriter == "Carol" {
@@ -203,13 +205,13 @@ func TestNewDeltaChatMemberLearnsAnUnsharedAddressOnlyFromItsOwner(t *testing.T)
 	alice, carol, bob := newVostokUser(t, relays, 0, "Alice"), newVostokUser(t, relays, 2, "Carol"), newDeltaChatUser(t, relays, 1, "Bob")
 	alice.importCard(carol.exportCard())
 	group, err := carol.CreateGroup("Hiking", carol.importCard(alice.exportCard()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	carol.sendDraft(client.Draft{Group: group.ID, Text: "first"})
 	moved, err := alice.Move(t.Context(), relays.Domain(3), client.MoveOptions{Now: true, RetireLocator: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	carol.importCard(alice.exportCard())
 	_, err = carol.AddGroupMember(t.Context(), group.ID, carol.importCard(bob.exportCard()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	carol.sendDraft(client.Draft{Group: group.ID, Text: "welcome"})
 	chatID, contactIDs := bob.waitForGroup("Hiking", 3)
 	hasAddress := func() bool {
@@ -241,19 +243,19 @@ func TestNewDeltaChatMemberReachesAnOfflineMover(t *testing.T) {
 			alice.importCard(carol.exportCard())
 			carol.importCard(alice.exportCard())
 			_, err := alice.Move(t.Context(), relays.Domain(3), client.MoveOptions{Now: true, RetireLocator: true})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			relays.Stop(0)
 			var group client.Group
 			if creator == "mover" {
 				group, err = alice.CreateGroup("Hiking", carol.Fingerprint())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				alice.sendDraft(client.Draft{Group: group.ID, Text: "first"})
 				carol.waitForGroupText(group, "first")
 				_, err = carol.AddGroupMember(t.Context(), group.ID, carol.importCard(bob.exportCard()))
 			} else {
 				group, err = carol.CreateGroup("Hiking", carol.importCard(alice.exportCard()), carol.importCard(bob.exportCard()))
 			}
-			requireNoError(t, err)
+			require.NoError(t, err)
 			carol.sendDraft(client.Draft{Group: group.ID, Text: "welcome"})
 			chatID, _ := bob.waitForGroup("Hiking", 3)
 			bob.callMethod(nil, "accept_chat", chatID)

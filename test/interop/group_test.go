@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 )
 
@@ -32,7 +34,7 @@ func (u *deltaChatUser) waitForGroup(name string, memberCount int) (chatID int, 
 func (u vostokUser) waitForGroup(name string, memberCount int) (group client.Group) {
 	u.t.Helper()
 	u.relays.WaitUntil("Vostok shows the group "+name, func() bool {
-		requireNoError(u.t, u.Sync(u.t.Context()))
+		require.NoError(u.t, u.Sync(u.t.Context()))
 		var err error
 		group, err = u.FindGroup(name)
 		return err == nil && len(group.Members) == memberCount
@@ -50,9 +52,9 @@ func (u vostokUser) sendDraft(draft client.Draft) {
 func (u vostokUser) waitForGroupText(group client.Group, text string) {
 	u.t.Helper()
 	u.relays.WaitUntil("Vostok has received "+text, func() bool {
-		requireNoError(u.t, u.Sync(u.t.Context()))
+		require.NoError(u.t, u.Sync(u.t.Context()))
 		messages, err := u.ListMessages(client.MessageQuery{Group: group.ID})
-		requireNoError(u.t, err)
+		require.NoError(u.t, err)
 		return slices.ContainsFunc(messages, func(message client.Message) bool { return message.Text == text })
 	})
 }
@@ -63,7 +65,7 @@ func TestDeltaChatJoinsOurGroup(t *testing.T) {
 	carol := newVostokUser(t, p.relays, 0, "Carol")
 	carolFingerprint := p.alice.importCard(carol.exportCard())
 	group, err := p.alice.CreateGroup("Wandern im Süden", p.bobFingerprint)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	p.alice.sendDraft(client.Draft{Group: group.ID, Text: "welcome"})
 	chatID, _ := p.bob.waitForGroup(group.Name, 2)
 	p.bob.waitForTexts(chatID, "welcome")
@@ -71,26 +73,26 @@ func TestDeltaChatJoinsOurGroup(t *testing.T) {
 
 	// Bob has Carol's key and addresses from Alice's gossip alone.
 	_, err = p.alice.AddGroupMember(t.Context(), group.ID, carolFingerprint)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, contactIDs := p.bob.waitForGroup(group.Name, 3)
 	p.bob.sendText(chatID, "hello Carol")
 	p.alice.waitForGroupText(group, "hello Carol")
 	carol.waitForGroupText(group, "hello Carol")
 
 	// Carol's update does not go to Bob, but Alice gossips her new list.
-	requireNoError(t, carol.Block(p.bobFingerprint))
+	require.NoError(t, carol.Block(p.bobFingerprint))
 	moved := carol.moveNow(2)
 	p.alice.waitForAddresses(carolFingerprint, moved.Address)
 	p.alice.sendDraft(client.Draft{Group: group.ID, Text: "with gossip"})
 	p.bob.waitForAddresses(slices.Max(contactIDs), moved.Address)
 
 	_, err = p.alice.RemoveGroupMember(t.Context(), group.ID, carolFingerprint)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = p.alice.RenameGroup(t.Context(), group.ID, "Hiking")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	p.bob.waitForGroup("Hiking", 2)
 	_, err = p.alice.RemoveGroupMember(t.Context(), group.ID, p.alice.Fingerprint())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	p.bob.waitForGroup("Hiking", 1)
 	p.bob.waitForTexts(chatID, "welcome", "with gossip")
 }
@@ -128,7 +130,7 @@ func TestFilesPassBothWays(t *testing.T) {
 	for index, size := range []int{1000, 1 << 20} {
 		data := make([]byte, size)
 		_, err := rand.Read(data)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		name := []string{"Grüße 1.bin", "large.bin"}[index]
 
 		p.alice.sendDraft(client.Draft{Contact: p.bobFingerprint, Text: name, File: &client.File{Name: name, Data: data}})
@@ -139,13 +141,13 @@ func TestFilesPassBothWays(t *testing.T) {
 		}
 
 		path := filepath.Join(t.TempDir(), name)
-		requireNoError(t, os.WriteFile(path, data, 0o600))
+		require.NoError(t, os.WriteFile(path, data, 0o600))
 		p.bob.callMethod(nil, "send_msg", p.chatID, map[string]any{"text": name, "file": path, "filename": name, "viewtype": "File"})
 		var hasText, hasFile bool
 		p.relays.WaitUntil("Vostok has the text and the file", func() bool {
 			hasText = slices.Contains(p.alice.listTexts(), name)
 			messages, err := p.alice.ListMessages(client.MessageQuery{IncomingOnly: true})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, message := range messages {
 				file, err := p.alice.ReadAttachment(message.ID, 0)
 				hasFile = hasFile || (err == nil && file.Name == name && bytes.Equal(file.Data, data))

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay"
@@ -33,14 +35,14 @@ func TestDeltaChatShowsForwardedImportedChatOnce(t *testing.T) {
 	for index, message := range relays.FetchMail(bob.login) {
 		files["new/"+strconv.Itoa(index)] = &fstest.MapFile{Data: message}
 	}
-	requireNoError(t, os.CopyFS(filepath.Join(source, imported.Address.String()), files))
+	require.NoError(t, os.CopyFS(filepath.Join(source, imported.Address.String()), files))
 	relays.Stop(0)
 	relays.Stop(1)
 	_, err := relay.Import(t.Context(), relays.Config(1).Directory, relay.ImportOptions{MailboxesDirectory: source})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Restart(1)
 	target := bob.addTransport(findNode(t, relays, relays.Domain(2)))
 	_, err = relays.API().PutDrain(t.Context(), imported, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bob.waitForTexts(bobToAlice, "fetched", "unfetched")
 }

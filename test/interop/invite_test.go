@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/relay/relaytest"
 )
@@ -12,7 +14,7 @@ import (
 func (u *deltaChatUser) waitUntilWritable(chatID int, inviter vostokUser) {
 	u.t.Helper()
 	u.relays.WaitUntil("Delta Chat has joined", func() bool {
-		requireNoError(u.t, inviter.Sync(u.t.Context()))
+		require.NoError(u.t, inviter.Sync(u.t.Context()))
 		var canSend bool
 		u.callMethod(&canSend, "can_send", chatID)
 		return canSend
@@ -24,21 +26,21 @@ func TestDeltaChatOpensOurInviteLinks(t *testing.T) {
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	alice, bob, carol := newVostokUser(t, relays, 0, "Alice"), newDeltaChatUser(t, relays, 1, "Bob"), newDeltaChatUser(t, relays, 1, "Carol")
 	link, err := alice.GetInviteLink("")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var chatID int
 	bob.callMethod(&chatID, "secure_join", link)
 	bob.waitUntilWritable(chatID, alice)
 	bob.sendText(chatID, "joined")
 	alice.waitForTexts("joined")
 	contact, err := alice.FindContact("Bob")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.sendText(contact.Fingerprint, "welcome")
 	bob.waitForTexts(chatID, "welcome")
 
 	group, err := alice.CreateGroup("Hiking & more", contact.Fingerprint)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	link, err = alice.GetInviteLink(group.ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	carol.callMethod(&chatID, "secure_join", link)
 	carol.waitUntilWritable(chatID, alice)
 	carol.sendText(chatID, "in the group")
@@ -62,10 +64,10 @@ func TestWeOpenDeltaChatsInviteLinks(t *testing.T) {
 
 	alice := newVostokUser(t, relays, 0, "Alice")
 	invitation, err := alice.Join(t.Context(), contactLink)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var chatID int
 	relays.WaitUntil("Delta Chat has accepted Alice", func() bool {
-		requireNoError(t, alice.Sync(t.Context()))
+		require.NoError(t, alice.Sync(t.Context()))
 		var contactIDs []int
 		if bob.callMethod(&contactIDs, "get_contact_ids", 0, "Alice"); len(contactIDs) > 0 {
 			bob.callMethod(&chatID, "get_chat_id_by_contact_id", contactIDs[0])
@@ -82,13 +84,13 @@ func TestWeOpenDeltaChatsInviteLinks(t *testing.T) {
 	var expected []string
 	for _, joiner := range []vostokUser{alice, newVostokUser(t, relays, 0, "Carol")} {
 		invitation, err = joiner.Join(t.Context(), groupLink)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		joiner.waitForMessages("Delta Chat has added the member", func([]client.Message) bool {
 			group, _ := joiner.GetGroup(invitation.Group)
 			return slices.Contains(group.Members, joiner.Fingerprint())
 		})
 		_, err = joiner.SendDraft(t.Context(), client.Draft{Group: invitation.Group, Text: "hello"})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected = append(expected, "hello")
 		bob.waitForTexts(groupChatID, expected...)
 	}

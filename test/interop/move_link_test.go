@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -17,7 +19,7 @@ func startMoveNetwork(t *testing.T) (_ *relaytest.Network, bob *deltaChatUser, c
 	relays := relaytest.Start(t, 3, relaytest.Options{Domains: map[int]string{1: "_relay2.test"}})
 	login, carol := relays.CreateAccount(0), newVostokUser(t, relays, 0, "Carol")
 	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0), SuggestedRelays: []string{relays.Domain(1)}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// The core keeps a quota for a minute, so it connects after the notice.
 	bob = newDeltaChatProfile(t, relays, "Bob")
 	bob.callMethod(nil, "set_config", "proxy_url", startTunnel(t, relays, 2))

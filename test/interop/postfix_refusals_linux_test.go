@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 )
@@ -20,9 +22,9 @@ func TestDeletedAddressesAtPostfixBlockNoOtherContact(t *testing.T) {
 		cards = append(cards, newOfflineContact(t, address.Address(fmt.Sprintf("deleted%d@%s", index, stockDomain))).card...)
 	}
 	_, err := alice.ImportContacts(bytes.NewReader(cards))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	moved, err := alice.Move(t.Context(), n.Domain(1), client.MoveOptions{Now: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, contact := range contacts {
 		contact.requireOneUpdate(n.waitForStockMail(contact.Address, 1), []address.Address{moved.Address})
 	}
@@ -41,10 +43,10 @@ func TestDeletedAddressesAtPostfixBlockNoGroupMember(t *testing.T) {
 		members = append(members, alice.importCard(newOfflineContact(t, address.Address(fmt.Sprintf("deleted%d@%s", index, stockDomain))).card))
 	}
 	group, err := alice.CreateGroup("large", members...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for range 2 {
 		_, err = alice.SendDraft(t.Context(), client.Draft{Group: group.ID, Text: "hello"})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	n.waitUntilAllSettled()
 	for _, contact := range contacts {

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -63,7 +65,7 @@ func TestCurlSubmitsWithSTARTTLSAndFetches(t *testing.T) {
 	relays := startRelayWithAllPorts(t)
 	login, path := relays.CreateAccount(0), filepath.Join(t.TempDir(), "message")
 	message := relaytest.NewMail(t, login.Address)
-	requireNoError(t, os.WriteFile(path, message, 0o600))
+	require.NoError(t, os.WriteFile(path, message, 0o600))
 	runCurl := func(arguments ...string) []byte {
 		return runProgram(t, "curl", append(arguments, "-sSk", "--noproxy", "*", "--ssl-reqd", "--user", login.Address.String()+":"+login.Password)...)
 	}
@@ -81,14 +83,14 @@ func TestCurlSubmitsWithSTARTTLSAndFetches(t *testing.T) {
 func TestMbsyncSynchronizesInBothDirections(t *testing.T) {
 	relays := startRelayWithAllPorts(t)
 	login, directory := relays.CreateAccount(0), t.TempDir()
-	requireNoError(t, relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address))
+	require.NoError(t, relays.SubmitMail(login, relaytest.NewMail(t, login.Address), login.Address))
 	// mbsync trusts a server whose own certificate is in CertificateFile.
 	connection, err := relays.Network().DialTLS(t.Context(), relays.Domain(0), network.IMAP)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: connection.(*tls.Conn).ConnectionState().PeerCertificates[0].Raw})
 	connection.Close()
 	writeFile := func(name string, content []byte) string {
-		requireNoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 		return filepath.Join(directory, name)
 	}
 	configPath := writeFile("mbsyncrc", fmt.Appendf(nil, `IMAPStore far
@@ -116,7 +118,7 @@ SyncState *
 		t.Fatalf("mbsync fetched %v and returned %v, expected one message", fetched, err)
 	}
 
-	requireNoError(t, os.Remove(fetched[0]))
+	require.NoError(t, os.Remove(fetched[0]))
 	uploaded := relaytest.NewMail(t, login.Address)
 	writeFile("inbox/new/1.local", bytes.ReplaceAll(uploaded, []byte("\r\n"), []byte("\n")))
 	runProgram(t, "mbsync", "-c", configPath, "all")

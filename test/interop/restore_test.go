@@ -5,6 +5,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -37,11 +39,11 @@ func TestDeltaChatGetsWaitingMailAfterARestore(t *testing.T) {
 	directory := relays.Config(0).Directory
 	var archive bytes.Buffer
 	_, err := relay.Backup(t.Context(), directory, &archive)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Stop(0)
-	requireNoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.RemoveAll(directory))
 	_, err = relay.Restore(t.Context(), directory, bytes.NewReader(archive.Bytes()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Restart(0)
 	sendAndWait("after the restore")
 	bob.callMethod(nil, "start_io")

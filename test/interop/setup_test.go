@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -28,7 +30,7 @@ func findProgram(t *testing.T, name, variable string) string {
 		return path
 	}
 	installed, err := filepath.Abs(filepath.Join("..", "..", ".cache", "bin", name))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, candidate := range []string{installed, name} {
 		if path, err := exec.LookPath(candidate); err == nil {
 			return path
@@ -45,13 +47,6 @@ func skipOutsideCI(t *testing.T, reason string) {
 		t.Fatal(reason)
 	}
 	t.Skip(reason)
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func generateLogin(domain string) api.Credentials {
@@ -91,15 +86,15 @@ func newVostokUserOn(t *testing.T, relays *relaytest.Network, domain, name strin
 			}
 		},
 	})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, device.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, device.Close()) })
 	return vostokUser{Client: device, t: t, relays: relays, directory: directory}
 }
 
 func (u vostokUser) exportCard() []byte {
 	u.t.Helper()
 	card, err := u.ExportContact()
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	return card
 }
 
@@ -134,9 +129,9 @@ func (u vostokUser) moveNow(relayIndex int) client.ChangeResult {
 // listTexts syncs, and returns the texts of the incoming messages.
 func (u vostokUser) listTexts() []string {
 	u.t.Helper()
-	requireNoError(u.t, u.Sync(u.t.Context()))
+	require.NoError(u.t, u.Sync(u.t.Context()))
 	messages, err := u.ListMessages(client.MessageQuery{IncomingOnly: true})
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	var texts []string
 	for _, message := range messages {
 		texts = append(texts, message.Text)
@@ -165,9 +160,9 @@ func waitForTexts(t *testing.T, relays *relaytest.Network, receiver string, list
 func (u vostokUser) waitForAddresses(contact client.Fingerprint, expected ...address.Address) {
 	u.t.Helper()
 	u.relays.WaitUntil("Vostok has stored the new relay list", func() bool {
-		requireNoError(u.t, u.Sync(u.t.Context()))
+		require.NoError(u.t, u.Sync(u.t.Context()))
 		stored, err := u.GetContact(contact)
-		requireNoError(u.t, err)
+		require.NoError(u.t, err)
 		return slices.Equal(stored.Addresses, expected)
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -38,7 +40,7 @@ func TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing(t *testing.T) 
 	shutdown := &relay.ShutdownNotice{Date: time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC), SuggestedRelays: []string{relays.Domain(1)}, Message: "Grüße\n-- \nthe operator"}
 	announcement, withdrawal := notice.FormatText("relay1.test", shutdown), notice.FormatText("relay1.test", nil)
 	_, err := relays.Server(0).SetShutdown(t.Context(), shutdown)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	early.callMethod(nil, "stop_io") // Skips the delay before it reconnects.
 	early.callMethod(nil, "start_io")
 	early.waitForTexts(earlyChatID, welcome, announcement)
@@ -51,7 +53,7 @@ func TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing(t *testing.T) 
 	late.waitForTexts(lateChatID, confirmation)
 
 	_, err = relays.Server(0).SetShutdown(t.Context(), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	early.waitForTexts(earlyChatID, welcome, announcement, withdrawal)
 	late.waitForTexts(lateChatID, confirmation, withdrawal)
 }
@@ -65,7 +67,7 @@ func TestDeltaChatShowsShutdownNoticeIfItAcceptsCleartext(t *testing.T) {
 	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{
 		Date: time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC), SuggestedRelays: []string{relays.Domain(1)},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntil("a chat shows the notice", func() bool {
 		for _, chatID := range bob.listChats() {
 			var messageIDs []int
@@ -89,7 +91,7 @@ func TestDeltaChatShowsTheClosingDateInItsConnectivityViewWithoutSubscribing(t *
 	_, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{
 		Date: time.Date(2099, time.March, 4, 0, 0, 0, 0, time.UTC), SuggestedRelays: []string{relays.Domain(1)},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bob, node := newDeltaChatUser(t, relays, 1, "Bob"), findNode(t, relays, relays.Domain(0))
 	bob.callMethod(nil, "add_or_update_transport", map[string]any{
 		"addr": login.Address, "password": login.Password, "certificateChecks": "acceptInvalidCertificates",
@@ -128,7 +130,7 @@ func TestDeltaChatSubscribesBeforeItsSignUp(t *testing.T) {
 			expected = append(expected, notice.FormatConfirmation(added.Address, nil))
 			bob.waitForTexts(chatID, expected...)
 			result, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0)})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			bob.waitForTexts(chatID, append(expected, notice.FormatText("relay1.test", result.Notice))...)
 		})
 	}

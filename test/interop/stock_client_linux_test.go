@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/crashpoint"
@@ -20,7 +22,7 @@ import (
 func (u vostokUser) getStatus() client.Status {
 	u.t.Helper()
 	status, err := u.GetStatus(u.t.Context())
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	return status
 }
 
@@ -33,7 +35,7 @@ func (u vostokUser) importStockContacts(count int) (contacts []offlineContact) {
 		contacts, cards = append(contacts, contact), append(cards, contact.card...)
 	}
 	_, err := u.ImportContacts(bytes.NewReader(cards))
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	return contacts
 }
 
@@ -49,7 +51,7 @@ func (n mixedNetwork) countMessageIDs(contacts []offlineContact, expected []addr
 		maxCopyCount = max(maxCopyCount, len(messages))
 		for _, raw := range messages {
 			message, err := mail.ReadMessage(bytes.NewReader(raw))
-			requireNoError(n.t, err)
+			require.NoError(n.t, err)
 			messageIDs[message.Header.Get("Message-Id")] = true
 		}
 	}
@@ -74,7 +76,7 @@ func TestClientMovesOffAStockRelayAndDrainsIt(t *testing.T) {
 	}
 
 	bob.waitForAddresses(aliceFingerprint, moved.Address)
-	requireNoError(t, n.stock.Stop())
+	require.NoError(t, n.stock.Stop())
 	bob.sendText(aliceFingerprint, "to the new address")
 	alice.waitForTexts("before the move", "to the old address", "to the new address")
 }
@@ -90,17 +92,17 @@ func TestDeviceHoldsABurstOnAStockRelay(t *testing.T) {
 	n.Stop(0)
 
 	first, err := alice.Move(t.Context(), stockDomain, client.MoveOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.Clock().Jump(5 * time.Minute)
 	_, err = alice.AddAddress(t.Context(), stockDomain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.Clock().Jump(4 * time.Minute)
 	last, err := alice.RemoveAddress(t.Context(), first.Address.String())
 	if err != nil || last.State != client.ChangeStateSaved || !strings.Contains(last.Problem, "must be online") {
 		t.Fatalf("result is %+v, error %v; the device must not be told that it may go offline", last, err)
 	}
 	n.Clock().Jump(time.Minute)
-	requireNoError(t, alice.Sync(t.Context()))
+	require.NoError(t, alice.Sync(t.Context()))
 	if status := alice.getStatus(); status.WaitingFor != client.WaitDevice || status.ReleaseAt.IsZero() || status.Contacts.Pending != 211 {
 		t.Fatalf("status during the hold is %+v", status)
 	}
@@ -112,7 +114,7 @@ func TestDeviceHoldsABurstOnAStockRelay(t *testing.T) {
 	n.Clock().Jump(3 * time.Minute)
 	n.WaitUntil("the change is served", func() bool { return alice.getStatus().State == client.ChangeStateServed })
 	cancel()
-	requireNoError(t, <-stopped)
+	require.NoError(t, <-stopped)
 
 	if messageCount, maxCopyCount := n.countMessageIDs(contacts, last.Addresses); messageCount != 2 || maxCopyCount != 1 {
 		t.Errorf("%d messages with up to %d copies, expected 2 chunks and 1 copy", messageCount, maxCopyCount)
@@ -139,20 +141,20 @@ func TestVostokRelayIsPreferredAsOutbox(t *testing.T) {
 func (u vostokUser) linkDevice() vostokUser {
 	u.t.Helper()
 	path := filepath.Join(u.t.TempDir(), "link")
-	requireNoError(u.t, u.ExportDevice(u.t.Context(), path))
+	require.NoError(u.t, u.ExportDevice(u.t.Context(), path))
 	link, err := os.ReadFile(path)
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	u.directory = u.t.TempDir()
 	u.Client, err = client.ImportDevice(u.t.Context(), u.directory, bytes.NewReader(link), "second", client.Options{Network: u.relays.Network()})
-	requireNoError(u.t, err)
-	u.t.Cleanup(func() { requireNoError(u.t, u.Close()) })
+	require.NoError(u.t, err)
+	u.t.Cleanup(func() { require.NoError(u.t, u.Close()) })
 	return u
 }
 
 func (u vostokUser) waitForOwnAddresses(expected []address.Address) {
 	u.t.Helper()
 	u.relays.WaitUntil("the other device knows the change", func() bool {
-		requireNoError(u.t, u.Sync(u.t.Context()))
+		require.NoError(u.t, u.Sync(u.t.Context()))
 		return slices.Equal(u.getStatus().Addresses, expected)
 	})
 }
@@ -182,11 +184,11 @@ func TestTwoDevicesOnAStockRelaySendOneSet(t *testing.T) {
 			contacts := first.importStockContacts(3)
 			second := first.linkDevice()
 			added, err := first.AddAddress(t.Context(), stockDomain)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			second.waitForOwnAddresses(added.Addresses)
 			n.Clock().Jump(5 * time.Minute)
 			removed, err := second.RemoveAddress(t.Context(), added.Addresses[1].String())
-			requireNoError(t, err)
+			require.NoError(t, err)
 
 			devices := []vostokUser{first, second}
 			if isHolderLost {
@@ -195,7 +197,7 @@ func TestTwoDevicesOnAStockRelaySendOneSet(t *testing.T) {
 			for range 22 {
 				for _, device := range devices {
 					n.waitUntilAllSettled()
-					requireNoError(t, device.Sync(t.Context()))
+					require.NoError(t, device.Sync(t.Context()))
 				}
 				n.Clock().Jump(time.Minute)
 			}
@@ -218,9 +220,9 @@ const (
 func TestCrashDuringAMoveToAStockRelayCostsNoSecondSet(t *testing.T) {
 	if directory := os.Getenv(profileVariable); directory != "" {
 		relays, err := client.LoadNetwork(os.Getenv(networkVariable))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		device, err := client.Open(directory, client.Options{Network: relays})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = device.Move(t.Context(), stockDomain, client.MoveOptions{Now: true})
 		t.Fatalf("the move passed the crash point, with error %v", err)
 	}
@@ -256,14 +258,14 @@ func TestForwardedMailPassesTheStockRules(t *testing.T) {
 	alice, bob := newVostokUser(t, n.Network, 0, "Alice"), newVostokUser(t, n.Network, 1, "Bob")
 	aliceFingerprint, bobFingerprint := bob.importCard(alice.exportCard()), alice.importCard(bob.exportCard())
 	moved, err := alice.Move(t.Context(), stockDomain, client.MoveOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bob.sendText(aliceFingerprint, "to the old address")
 	bobMoved, err := bob.Move(t.Context(), n.Domain(0), client.MoveOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.Clock().Jump(13 * time.Minute)
 	n.waitUntilAllSettled()
 	for _, raw := range n.waitForStockMail(moved.Address, 2) {
-		requireNoError(t, checkStockRules(raw))
+		require.NoError(t, checkStockRules(raw))
 	}
 	alice.waitForTexts("to the old address")
 	alice.waitForAddresses(bobFingerprint, bobMoved.Address)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 )
 
@@ -15,9 +17,9 @@ func TestMailThatArrivesWithTheNewsOfAMoveIsCopiedForSiblings(t *testing.T) {
 	aliceKey := bob.importCard(laptop.exportCard())
 	phone := laptop.linkDevice()
 	addresses, err := laptop.ListAddresses()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	moved, err := laptop.Move(t.Context(), n.Domain(0), client.MoveOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	waitForMailWith := func(text string) {
 		n.WaitUntil("the old mailbox has a mail with "+text, func() bool {
@@ -26,10 +28,10 @@ func TestMailThatArrivesWithTheNewsOfAMoveIsCopiedForSiblings(t *testing.T) {
 	}
 	waitForMailWith("From: <" + moved.Addresses[0].String() + ">")
 	sent, err := bob.Send(t.Context(), aliceKey, "late")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitForMailWith(sent.MessageID)
 	phone.waitForTexts("late")
-	requireNoError(t, phone.Sync(t.Context()))
-	requireNoError(t, n.stock.Stop())
+	require.NoError(t, phone.Sync(t.Context()))
+	require.NoError(t, n.stock.Stop())
 	laptop.waitForTexts("late")
 }

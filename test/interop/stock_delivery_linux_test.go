@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/ledger"
@@ -23,9 +25,9 @@ func (f transportFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 func (u vostokUser) syncAfter(delay time.Duration) client.Message {
 	u.t.Helper()
 	u.relays.Clock().Jump(delay)
-	requireNoError(u.t, u.Sync(u.t.Context()))
+	require.NoError(u.t, u.Sync(u.t.Context()))
 	messages, err := u.ListMessages(client.MessageQuery{})
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	return messages[0]
 }
 
@@ -46,7 +48,7 @@ func TestMoveOffAStockRelayRepeatsNoEarlierChat(t *testing.T) {
 	countMessages := func() int {
 		n.waitUntilAllSettled()
 		account, err := n.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountShow, Address: moved.Addresses[0].String()})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return account.Messages
 	}
 	expectedCount := countMessages()
@@ -74,8 +76,8 @@ func TestSenderOnAStockRelayShowsNoConfirmationAndStopsItsLookups(t *testing.T) 
 			return next.RoundTrip(request)
 		})
 	}})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, device.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, device.Close()) })
 	alice.Client = device
 	contact := alice.importCard(bob.exportCard())
 	n.Stop(0)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/knownissue"
 )
@@ -18,31 +20,31 @@ func restoreAfterMoveOffAStockRelay(t *testing.T, hasExpired bool) (addresses, e
 	n := startMixedNetwork(t)
 	alice, path := newVostokUserOn(t, n.Network, stockDomain, "Alice"), filepath.Join(t.TempDir(), "backup")
 	oldAddresses, err := alice.ListAddresses()
-	requireNoError(t, err)
-	requireNoError(t, alice.Backup(t.Context(), path, "passphrase"))
+	require.NoError(t, err)
+	require.NoError(t, alice.Backup(t.Context(), path, "passphrase"))
 	moved, err := alice.Move(t.Context(), n.Domain(0), client.MoveOptions{})
-	requireNoError(t, err)
-	requireNoError(t, alice.Sync(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, alice.Sync(t.Context()))
 	n.waitForStockMail(oldAddresses[0], 1)
-	requireNoError(t, alice.Sync(t.Context()))
+	require.NoError(t, alice.Sync(t.Context()))
 	if hasExpired {
 		n.waitUntilAllSettled()
 		paths, err := n.stock.ListMailFiles(oldAddresses[0])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, path := range paths {
-			requireNoError(t, os.Remove(path))
+			require.NoError(t, os.Remove(path))
 		}
 	}
 
 	backup, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options := client.Options{Network: alice.relays.Network()}
 	restored, err := client.Restore(t.Context(), t.TempDir(), bytes.NewReader(backup), client.RestoreOptions{Passphrase: "passphrase"}, options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, restored.Close()) })
-	requireNoError(t, restored.Sync(t.Context()))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, restored.Close()) })
+	require.NoError(t, restored.Sync(t.Context()))
 	addresses, err = restored.ListAddresses()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return addresses, moved.Addresses
 }
 

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 	"example.org/vostok/internal/testnet/stock"
 )
@@ -21,8 +23,8 @@ func TestClientReachesAStockRelayThroughNginxOnTheHTTPSPort(t *testing.T) {
 		return new(net.Dialer).DialContext(ctx, transport, hostPort)
 	})
 	device, err := client.Create(t.Context(), t.TempDir(), stockDomain, client.Options{Name: "Alice", Network: firewalled})
-	requireNoError(t, err)
-	defer func() { requireNoError(t, device.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, device.Close()) }()
 	alice, bob := vostokUser{Client: device, t: t, relays: n.Network}, newVostokUser(t, n.Network, 0, "Bob")
 	aliceFingerprint, bobFingerprint := bob.importCard(alice.exportCard()), alice.importCard(bob.exportCard())
 	alice.sendText(bobFingerprint, "through nginx to Postfix")

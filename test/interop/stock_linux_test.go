@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/emersion/go-smtp"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
@@ -57,12 +58,12 @@ func startMixedNetworkWith(t *testing.T, options stock.Options) mixedNetwork {
 		options.Domain, options.Authority, options.Peers, options.TXTRecords = stockDomain, authority, file.Relays, file.TXTRecords
 		options.MaxLifetime = 10 * time.Minute
 		n.stock, err = stock.Start(t.Context(), options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		t.Cleanup(func() {
 			if t.Failed() {
 				t.Logf("log of the stock relay:\n%s", n.stock.ReadLogs())
 			}
-			requireNoError(t, n.stock.Close())
+			require.NoError(t, n.stock.Close())
 		})
 		file.Relays = append(file.Relays, n.stock.Node)
 		file.TXTRecords[n.stock.DKIMName] = n.stock.DKIMRecord
@@ -88,7 +89,7 @@ func (c offlineContact) requireOneUpdate(messages [][]byte, expected []address.A
 	var lists [][]address.Address
 	for _, raw := range messages {
 		received, err := pgpmime.Decrypt(c.Identity, raw, nil)
-		if requireNoError(c.t, err); received.Kind == pgpmime.KindUpdate {
+		if require.NoError(c.t, err); received.Kind == pgpmime.KindUpdate {
 			lists = append(lists, received.Certificate.RelayList().Addresses)
 		}
 	}
@@ -105,16 +106,16 @@ func (n mixedNetwork) waitForStockMail(mailbox address.Address, count int) (mess
 	n.WaitUntil(fmt.Sprintf("%s has %d messages", mailbox, count), func() bool {
 		var err error
 		paths, err = n.stock.ListMailFiles(mailbox)
-		requireNoError(n.t, err)
+		require.NoError(n.t, err)
 		return len(paths) >= count
 	})
 	for _, path := range paths {
 		compressed, err := os.ReadFile(path)
-		requireNoError(n.t, err)
+		require.NoError(n.t, err)
 		reader, err := gzip.NewReader(bytes.NewReader(compressed))
-		requireNoError(n.t, err)
+		require.NoError(n.t, err)
 		content, err := io.ReadAll(reader)
-		requireNoError(n.t, err)
+		require.NoError(n.t, err)
 		messages = append(messages, bytes.ReplaceAll(content, []byte("\n"), []byte("\r\n")))
 	}
 	return messages
@@ -126,7 +127,7 @@ func (n mixedNetwork) waitUntilAllSettled() {
 	n.WaitUntilSettled()
 	n.WaitUntil("the queue of Postfix is empty", func() bool {
 		isEmpty, err := n.stock.IsQueueEmpty(n.deadAddresses...)
-		requireNoError(n.t, err)
+		require.NoError(n.t, err)
 		return isEmpty
 	})
 	n.WaitUntilSettled()
@@ -216,16 +217,16 @@ func TestStockRelayRefusesAnInvalidSignature(t *testing.T) {
 	sender, recipient := n.CreateAccount(0), generateLogin(stockDomain).Address
 	// A stock relay removes the signature at delivery.
 	observer := n.CreateAccount(1)
-	requireNoError(t, n.SubmitMail(sender, relaytest.NewMail(t, sender.Address), observer.Address))
+	require.NoError(t, n.SubmitMail(sender, relaytest.NewMail(t, sender.Address), observer.Address))
 	n.WaitUntilSettled()
 	signed := n.FetchMail(observer)[0]
 	signed = signed[bytes.Index(signed, []byte("DKIM-Signature:")):]
 	for subject, isValid := range map[string]bool{"Subject: [...]": true, "Subject: altered": false} {
 		connection, err := n.Network.Network().Dial(t.Context(), stockDomain, network.SMTP)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer connection.Close()
 		session, err := smtp.NewClientStartTLS(connection, n.Network.Network().TLSConfig(stockDomain))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		err = session.SendMail(sender.Address.String(), []string{recipient.String()}, bytes.NewReader(bytes.Replace(signed, []byte("Subject: [...]"), []byte(subject), 1)))
 		if (err == nil) != isValid {
 			t.Errorf("%s: the error is %v", subject, err)
@@ -237,7 +238,7 @@ func TestVostokRefusesCleartextFromPostfix(t *testing.T) {
 	t.Parallel()
 	n := startMixedNetworkWith(t, stock.Options{IsUnfiltered: true})
 	sender, recipient := generateLogin(stockDomain), n.CreateAccount(0)
-	requireNoError(t, n.SubmitMail(sender, fmt.Appendf(nil, "From: <%s>\r\nMessage-ID: <a@b>\r\n\r\nhello\r\n", sender.Address), recipient.Address))
+	require.NoError(t, n.SubmitMail(sender, fmt.Appendf(nil, "From: <%s>\r\nMessage-ID: <a@b>\r\n\r\nhello\r\n", sender.Address), recipient.Address))
 	bounces := n.waitForStockMail(sender.Address, 1)
 	if !slices.ContainsFunc(bounces, func(raw []byte) bool { return bytes.Contains(raw, []byte("523")) }) || len(n.FetchMail(recipient)) > 0 {
 		t.Errorf("expected a bounce with code 523 and no delivery:\n%s", bounces[0])
@@ -255,7 +256,7 @@ func TestDeltaChatAppliesAnUpdateThatIsForwardedToAStockRelay(t *testing.T) {
 	newLogin := bob.addTransport(n.stock.Node)
 	bob.callMethod(nil, "delete_transport", bob.login.Address)
 	_, err := n.Server(0).SetForward(t.Context(), relay.Forward{Address: bob.login.Address.String(), ForwardTo: []string{newLogin.Address.String()}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	bob.waitForAddresses(contactID, alice.moveNow(1).Address)
 }
@@ -267,10 +268,10 @@ func TestBounceFromPostfixFailsTheMessage(t *testing.T) {
 	alice.sendText(alice.importCard(newOfflineContact(t, "unknown@"+stockDomain).card), "hello")
 	var messages []client.Message
 	n.WaitUntil("the message has failed", func() bool {
-		requireNoError(t, alice.Sync(t.Context()))
+		require.NoError(t, alice.Sync(t.Context()))
 		var err error
 		messages, err = alice.ListMessages(client.MessageQuery{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return messages[0].State == client.MessageStateFailed
 	})
 	if !strings.Contains(messages[0].Failure, "unknown user") {
@@ -290,7 +291,7 @@ func TestBatchBeyondTheStockRateLimitIsDeferred(t *testing.T) {
 	submitter := submit.New(n.Network.Network())
 	defer submitter.Close()
 	results, err := submitter.SubmitBatch(t.Context(), sender, mails)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	acceptedCount := 0
 	for _, result := range results {
 		if result.Err == nil {
@@ -320,6 +321,6 @@ func TestMailIsForwardedToAStockRelayAfterItsSignatureHasExpired(t *testing.T) {
 	time.Sleep(3 * time.Second) // The signature expires.
 
 	_, err := n.Server(0).SetForward(t.Context(), relay.Forward{Address: bob.login.Address.String(), ForwardTo: []string{newLogin.Address.String()}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bob.waitForTexts(chatWithCarol, "for Bob")
 }

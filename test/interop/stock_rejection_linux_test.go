@@ -9,6 +9,7 @@ import (
 	"time"
 
 	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
@@ -21,13 +22,13 @@ import (
 // linkSibling returns a further device of u.
 func (u vostokUser) linkSibling() vostokUser {
 	linkPath := filepath.Join(u.t.TempDir(), "link")
-	requireNoError(u.t, u.ExportDevice(u.t.Context(), linkPath))
+	require.NoError(u.t, u.ExportDevice(u.t.Context(), linkPath))
 	link, err := os.ReadFile(linkPath)
-	requireNoError(u.t, err)
+	require.NoError(u.t, err)
 	u.directory = filepath.Join(u.t.TempDir(), "sibling")
 	u.Client, err = client.ImportDevice(u.t.Context(), u.directory, bytes.NewReader(link), "", client.Options{Network: u.relays.Network()})
-	requireNoError(u.t, err)
-	u.t.Cleanup(func() { requireNoError(u.t, u.Close()) })
+	require.NoError(u.t, err)
+	u.t.Cleanup(func() { require.NoError(u.t, u.Close()) })
 	return u
 }
 
@@ -35,7 +36,7 @@ func (u vostokUser) linkSibling() vostokUser {
 func expireSubkey(t *testing.T, entity *openpgp.Entity, owner address.Address) []byte {
 	subkey, lifetimeSeconds := entity.Subkeys[0], uint32(60)
 	subkey.Bindings[0].Packet.KeyLifetimeSecs = &lifetimeSeconds
-	requireNoError(t, subkey.Bindings[0].Packet.SignKey(subkey.PublicKey, entity.PrivateKey, nil))
+	require.NoError(t, subkey.Bindings[0].Packet.SignKey(subkey.PublicKey, entity.PrivateKey, nil))
 	return vcard.Format(vcard.Card{Address: owner, Certificate: certtest.ParseEntity(t, entity)})
 }
 
@@ -53,7 +54,7 @@ func TestSiblingOnAStockRelayAssumesNoDeliveryToAnOmittedMember(t *testing.T) {
 	}
 	sibling := alice.linkSibling()
 	group, err := alice.CreateGroup("Hiking", append(omitted, reached.Certificate.Fingerprint())...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, _ = alice.SendDraft(t.Context(), client.Draft{Group: group.ID, Text: "1"}) // It may report the deferral.
 	n.waitUntilAllSettled()
 
@@ -95,9 +96,9 @@ func TestChangeIsServedIfAStockRelayRefusesEveryContact(t *testing.T) {
 	alice := newVostokUserOn(t, n.Network, stockDomain, "Alice")
 	alice.importCard(newOfflineContact(t, "deleted@"+stockDomain).card)
 	_, err := alice.AddAddress(t.Context(), stockDomain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.Clock().Jump(13 * time.Minute)
-	requireNoError(t, alice.Sync(t.Context()))
+	require.NoError(t, alice.Sync(t.Context()))
 	if status := alice.getStatus(); status.State != client.ChangeStateServed || status.Contacts.Refused != 1 {
 		t.Errorf("the status is %+v, expected a served change with 1 refused contact", status)
 	}

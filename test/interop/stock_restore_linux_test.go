@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 )
 
@@ -18,8 +20,8 @@ func TestRestoreRestartsNoTimerOnAStockRelay(t *testing.T) {
 	aliceFingerprint := bob.importCard(alice.exportCard())
 	alice.linkDevice() // With a sibling, fetched mail stays on the relay.
 	path := filepath.Join(t.TempDir(), "backup")
-	requireNoError(t, alice.Backup(t.Context(), path, "passphrase"))
-	requireNoError(t, bob.SetTimer(t.Context(), client.Chat{Contact: aliceFingerprint}, time.Hour))
+	require.NoError(t, alice.Backup(t.Context(), path, "passphrase"))
+	require.NoError(t, bob.SetTimer(t.Context(), client.Chat{Contact: aliceFingerprint}, time.Hour))
 	bob.sendText(aliceFingerprint, "expired")
 	alice.waitForMessages("the notice and the message arrive", func(messages []client.Message) bool { return len(messages) == 2 })
 	bob.sendText(aliceFingerprint, "unfetched")
@@ -27,13 +29,13 @@ func TestRestoreRestartsNoTimerOnAStockRelay(t *testing.T) {
 	n.Clock().Jump(2 * time.Hour)
 
 	backup, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options := client.Options{Network: alice.relays.Network()}
 	restored, err := client.Restore(t.Context(), t.TempDir(), bytes.NewReader(backup), client.RestoreOptions{Passphrase: "passphrase"}, options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, restored.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, restored.Close()) })
 	n.WaitUntil("the restored device has the unfetched message", func() bool {
-		requireNoError(t, restored.Sync(t.Context()))
+		require.NoError(t, restored.Sync(t.Context()))
 		return slices.Contains(vostokUser{Client: restored, t: t}.listTexts(), "unfetched")
 	})
 	if texts := (vostokUser{Client: restored, t: t}).listTexts(); slices.Contains(texts, "expired") {

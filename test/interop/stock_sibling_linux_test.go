@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client"
 )
 
@@ -17,25 +19,25 @@ func TestSiblingLearnsOfAChangeWithOnlyStockRelays(t *testing.T) {
 	alice := newVostokUserOn(t, n.Network, stockDomain, "Alice")
 	contacts := alice.importStockContacts(1)
 	linkPath := filepath.Join(t.TempDir(), "link")
-	requireNoError(t, alice.ExportDevice(t.Context(), linkPath))
+	require.NoError(t, alice.ExportDevice(t.Context(), linkPath))
 	link, err := os.ReadFile(linkPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sibling, err := client.ImportDevice(t.Context(), filepath.Join(t.TempDir(), "sibling"), bytes.NewReader(link), "", client.Options{Network: n.Network.Network()})
-	requireNoError(t, err)
-	defer func() { requireNoError(t, sibling.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, sibling.Close()) }()
 
 	added, err := alice.AddAddress(t.Context(), stockDomain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	n.WaitUntil("the sibling has the new address", func() bool {
-		requireNoError(t, sibling.Sync(t.Context()))
+		require.NoError(t, sibling.Sync(t.Context()))
 		addresses, err := sibling.ListAddresses()
 		return err == nil && slices.Equal(addresses, added.Addresses)
 	})
 
 	n.Clock().Jump(13 * time.Minute)
-	requireNoError(t, alice.Sync(t.Context()))
+	require.NoError(t, alice.Sync(t.Context()))
 	n.WaitUntil("the sibling knows that the change is served", func() bool {
-		requireNoError(t, sibling.Sync(t.Context()))
+		require.NoError(t, sibling.Sync(t.Context()))
 		status, err := sibling.GetStatus(t.Context())
 		return err == nil && status.State == client.ChangeStateServed
 	})

@@ -3,6 +3,8 @@ package interop
 import (
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // The standby's payload is for its own domain, which the core checks against From.
@@ -10,7 +12,7 @@ func TestDeltaChatAppliesTheUpdateOfAStandby(t *testing.T) {
 	t.Parallel()
 	p := newPair(t)
 	added, err := p.alice.AddAddress(t.Context(), p.relays.Domain(2))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if holder := p.alice.getStatus().OutboxRelay; holder != p.relays.Domain(2) {
 		t.Fatalf("the holder is %s, expected %s", holder, p.relays.Domain(2))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -34,13 +35,13 @@ func TestAppsGetLaterMailAndThenTheUnreadableMessage(t *testing.T) {
 	// The read of a message with several chunks fails only after its response has begun.
 	filePath, content := filepath.Join(t.TempDir(), "large.bin"), make([]byte, 400_000)
 	_, _ = rand.Read(content) // It never fails.
-	requireNoError(t, os.WriteFile(filePath, content, 0o600))
+	require.NoError(t, os.WriteFile(filePath, content, 0o600))
 	sender.callMethod(nil, "send_msg", toAlice, map[string]any{"text": "unreadable", "file": filePath, "viewtype": "File"})
 	sender.submitText(toBob, "unreadable")
 	relays.WaitUntilSettled()
 	relays.Stop(0)
 	paths, err := filepath.Glob(filepath.Join(relays.Config(0).Directory, "store", "segments", "*"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Restart(0) // The next start reads only later segments.
 	relays.Stop(0)
 	for _, path := range paths {

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
@@ -60,14 +62,14 @@ func (d *testDevice) requireAutoMoves(expected ...types.AutoMoveState) []types.A
 func (d *testDevice) countAutomaticChanges() int {
 	d.t.Helper()
 	a, err := d.Records.ReadAccount()
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return len(slices.DeleteFunc(a.State.Changes, func(change account.Change) bool { return !change.IsAutomatic() }))
 }
 
 func TestAutoMoveReplacesOnlyTheClosingAddressAndTellsEachDevice(t *testing.T) {
 	relays, laptop, _ := startChat(t, 3)
 	_, err := laptop.AddAddress(t.Context(), "relay2.test")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	phone := laptop.linkSibling()
 	planAutoMove(t, []string{"relay2.test", "relay3.test"}, laptop, phone)
 	laptop.requireDomains("relay2.test", "relay1.test")
@@ -158,7 +160,7 @@ func TestSimultaneousAutoMovesMakeOneChange(t *testing.T) {
 			devices := []*testDevice{createTestDevice(t, relays, 0)}
 			if test.targets == nil {
 				a, err := devices[0].Records.ReadAccount()
-				requireNoError(t, err)
+				require.NoError(t, err)
 				test.targets = a.State.ListRecordRelays()[:2]
 			}
 			for range test.targets[1:] {
@@ -292,7 +294,7 @@ func checkLosingDevice(t *testing.T, losesReads bool) {
 		t.Fatalf("SaveReplacement returned %v, expected ErrAlreadyReplaced", err)
 	}
 	phone.API = directAPI
-	requireNoError(t, phone.Records.ReadRecordRelays(t.Context()))
+	require.NoError(t, phone.Records.ReadRecordRelays(t.Context()))
 	phone.requireDomains("relay2.test")
 }
 
@@ -320,7 +322,7 @@ func TestRelayThatWithholdsAHiddenMoveCannotMoveASibling(t *testing.T) {
 	planAutoMove(t, []string{"relay2.test"}, phone)
 	left := phone.getFirstLogin().Address
 	_, err := laptop.Move(t.Context(), "relay3.test", types.MoveOptions{NoForward: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	passSpread(relays)
 	phone.API = api.NewClient(staleRecordTransport{phone.Tunnels})
 	if err := phone.replaceAddress(t.Context(), left, changeOptions{}); !errors.Is(err, errNotDue) {
@@ -338,7 +340,7 @@ func TestNoticeSuggestsNoRelayThatTheUserHasLeft(t *testing.T) {
 		return len(listEvents[types.ShutdownAnnounced](alice)) > 0
 	})
 	notices, err := alice.ListShutdownNotices()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, notice := range []types.ShutdownNotice{notices[0], listEvents[types.ShutdownAnnounced](alice)[0].Notice} {
 		if !slices.Equal(notice.SuggestedRelays, []string{"relay3.test"}) {
 			t.Errorf("SuggestedRelays = %v, expected only relay3.test", notice.SuggestedRelays)
@@ -371,7 +373,7 @@ func TestAutoMoveTriesTheNextTargetAndReportsIfAllRefuse(t *testing.T) {
 		t.Errorf("the move is %+v, expected the refusals as its problem", planned)
 	}
 	_, err := relays.Server(slices.Index([]string{"relay1.test", "relay2.test", "relay3.test"}, last)).SetShutdown(t.Context(), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncInTurn(alice)
 	alice.requireDomains(last)
 }
@@ -403,7 +405,7 @@ func TestAutoMoveIsCancelled(t *testing.T) {
 			phone := laptop.linkSibling()
 			planAutoMove(t, []string{"relay2.test"}, phone, laptop)
 			planned := laptop.requireAutoMoves(types.AutoMoveStatePlanned)[0]
-			requireNoError(t, test.cancel(t, phone))
+			require.NoError(t, test.cancel(t, phone))
 			passSpread(relays)
 			if err := laptop.replaceAddress(t.Context(), planned.Address, changeOptions{}); !errors.Is(err, errNotDue) {
 				t.Errorf("replaceAddress returned %v, expected errNotDue", err)
@@ -417,7 +419,7 @@ func TestAutoMoveIsCancelled(t *testing.T) {
 func TestNoticeMailAloneMovesNobody(t *testing.T) {
 	relays, alice, _ := startChat(t, 2)
 	mailbox := alice.getFirstLogin().Address
-	requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
 		return alice.saveNotice(tx, mailbox, &api.ShutdownNotice{Date: relays.Clock().Now(), SuggestedRelays: []string{"relay2.test"}})
 	}))
 	relays.Stop(0)
@@ -443,7 +445,7 @@ func TestDeadRelayIsReplacedAfterAPartnerReportsThreeDays(t *testing.T) {
 			t.Fatal("Sync has succeeded, expected the failure of relay1.test")
 		}
 		before, err := relays.API().GetOutage(t.Context(), "relay2.test", "relay1.test")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		relays.Clock().Jump(2 * 24 * time.Hour)
 		relays.WaitUntil("the partner reports the outage", func() bool {
 			report, err := relays.API().GetOutage(t.Context(), "relay2.test", "relay1.test")
@@ -466,11 +468,11 @@ func TestAbandonedClaimExpires(t *testing.T) {
 	replaced := laptop.getFirstLogin().Address
 	claim := func(id api.ID) (isTaken bool) {
 		a, err := laptop.Records.ReadAccount()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		previous, added := a.State.Clone(), []api.Credentials{profile.GenerateCredentials("relay2.test")}
-		requireNoError(t, a.State.AddChange(account.Change{ID: id, Time: account.NewTimestamp(relays.Clock().Now()), Added: added, Removed: []profile.Address{replaced}}))
+		require.NoError(t, a.State.AddChange(account.Change{ID: id, Time: account.NewTimestamp(relays.Clock().Now()), Added: added, Removed: []profile.Address{replaced}}))
 		isTaken, err = laptop.Records.ClaimReplacement(t.Context(), previous, a, replaced)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return isTaken
 	}
 	claim("auto-1")

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
@@ -32,7 +34,7 @@ func listBenchmarkUsers(b *testing.B, count int) []certtest.User {
 
 func getProcessCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -88,7 +90,7 @@ func newCommandRunner(b *testing.B) *commandRunner {
 		b.Fatalf("go build: %v: %s", err, output)
 	}
 	r.offlineDevice = seedOfflineDevice(b, r.directory, r.users...)
-	b.Cleanup(func() { requireNoError(b, r.Close()) })
+	b.Cleanup(func() { require.NoError(b, r.Close()) })
 	r.runCommand(io.Discard, "sync")
 	return r
 }
@@ -120,7 +122,7 @@ func (r *commandRunner) buildUpdates(count int) [][]byte {
 
 func (r *commandRunner) dialMailbox() *fetch.Session {
 	session, err := fetch.Dial(r.b.Context(), r.relays.Network(), r.user.Address, offlineDevicePassword)
-	requireNoError(r.b, err)
+	require.NoError(r.b, err)
 	r.b.Cleanup(session.Close)
 	return session
 }
@@ -135,7 +137,7 @@ func BenchmarkReturningDevice(b *testing.B) {
 	for b.Loop() {
 		b.StopTimer()
 		for _, update := range r.buildUpdates(updateCount) {
-			requireNoError(b, session.Append(b.Context(), update))
+			require.NoError(b, session.Append(b.Context(), update))
 		}
 		b.StartTimer()
 		var output strings.Builder
@@ -154,18 +156,18 @@ func BenchmarkOnlineDevice(b *testing.B) {
 	session, updates := r.dialMailbox(), r.buildUpdates(b.N)
 	command := r.newCommand("run", "--json")
 	output, err := command.StdoutPipe()
-	requireNoError(b, errors.Join(err, command.Start()))
+	require.NoError(b, errors.Join(err, command.Start()))
 	events := bufio.NewScanner(output)
 	events.Scan() // The mailbox is online.
 	b.ResetTimer()
 	for _, update := range updates {
-		requireNoError(b, session.Append(b.Context(), update))
+		require.NoError(b, session.Append(b.Context(), update))
 		if !events.Scan() || !strings.Contains(events.Text(), "user@new.test") {
 			b.Fatalf("run printed %q", events.Text())
 		}
 		time.Sleep(3 * time.Millisecond) // Lets the device finish and return to IDLE.
 	}
-	requireNoError(b, errors.Join(command.Process.Signal(os.Interrupt), command.Wait()))
+	require.NoError(b, errors.Join(command.Process.Signal(os.Interrupt), command.Wait()))
 	cpuTime := command.ProcessState.UserTime() + command.ProcessState.SystemTime()
 	b.ReportMetric(float64(cpuTime.Microseconds())/float64(b.N), "cpu-µs/update")
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/network"
 )
@@ -31,12 +33,12 @@ func TestMailPassesOverTheHTTPSPortIfItsOwnPortsAreBlocked(t *testing.T) {
 			alice = alice.adoptClient(Open(alice.directory, options))
 			// A mail of this size does not use the IMAP connection.
 			_, err := alice.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "question", File: &types.File{Name: "a", Data: make([]byte, 100_000)}})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			syncDevices(alice)
 			relays.WaitUntilSettled()
 			bob.syncAndExpectInbox("question")
 			_, err = bob.Send(t.Context(), alice.Fingerprint(), "answer")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			relays.WaitUntilSettled()
 			alice.syncAndExpectInbox("answer")
 		})

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -41,7 +43,7 @@ func TestRestoreSendsNoCancelledMessage(t *testing.T) {
 			message, bobErr := laptop.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 			_, err := laptop.QueueDraft(t.Context(), types.Draft{Contact: carol.Fingerprint(), Text: "2"})
 			backup := laptop.writeBackup()
-			requireNoError(t, errors.Join(bobErr, err, cancel(laptop, message), laptop.PublishContactChanges(t.Context())))
+			require.NoError(t, errors.Join(bobErr, err, cancel(laptop, message), laptop.PublishContactChanges(t.Context())))
 			restored := laptop.restoreFrom(backup, false)
 			syncInTurn(restored)
 			carol.syncAndExpectInbox("2")
@@ -61,12 +63,12 @@ func TestCancelledMessageReachesSiblingsAsFailed(t *testing.T) {
 	phone, backup := laptop.linkSibling(), laptop.writeBackup()
 	laptop.sendDraft(types.Draft{Contact: bob.Fingerprint(), Text: "1", File: &types.File{Name: "a", Data: []byte("a")}})
 	_, err := laptop.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "2", File: &types.File{Name: "b", Data: []byte("b")}})
-	requireNoError(t, errors.Join(err, laptop.Block(bob.Fingerprint())))
+	require.NoError(t, errors.Join(err, laptop.Block(bob.Fingerprint())))
 	syncInTurn(laptop, phone)
 	phone.expectStates(types.MessageStateSubmitted, types.MessageStateFailed)
 	expectConvergence(laptop, phone)
 
-	requireNoError(t, phone.Unblock(bob.Fingerprint()))
+	require.NoError(t, phone.Unblock(bob.Fingerprint()))
 	restored := laptop.restoreFrom(backup, false)
 	runComparison(restored, phone)
 	restored.expectStates(types.MessageStateSubmitted, types.MessageStateFailed)
@@ -81,7 +83,7 @@ func TestCancelledMessageThatASiblingHasSentCountsAsSubmitted(t *testing.T) {
 	_, err := laptop.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	phone := laptop.restoreFrom(laptop.writeBackup(), true)
 	syncInTurn(phone)
-	requireNoError(t, errors.Join(err, laptop.Block(bob.Fingerprint()), laptop.Outgoing.Review(t.Context())))
+	require.NoError(t, errors.Join(err, laptop.Block(bob.Fingerprint()), laptop.Outgoing.Review(t.Context())))
 	laptop.expectStates(types.MessageStateFailed)
 	syncInTurn(laptop)
 	laptop.expectStates(types.MessageStateSubmitted)
@@ -93,7 +95,7 @@ func TestCancelledMessageBringsItsGroup(t *testing.T) {
 	group := laptop.requireGroup(laptop.CreateGroup("a", bob.Fingerprint()))
 	timerErr := offline.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour)
 	_, err := laptop.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "1"})
-	requireNoError(t, errors.Join(timerErr, err, laptop.Block(bob.Fingerprint())))
+	require.NoError(t, errors.Join(timerErr, err, laptop.Block(bob.Fingerprint())))
 	syncInTurn(laptop, phone)
 	phone.expectTexts("1", hourTimerText)
 	relays.Clock().Jump(2 * time.Hour)
@@ -106,13 +108,13 @@ func TestRefusedMessageStaysFailedAfterABlock(t *testing.T) {
 	relays, laptop, bob := startChat(t, 2)
 	phone := laptop.linkSibling()
 	_, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountBan, Address: bob.getFirstLogin().Address.String()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	laptop.sendDraft(types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	relays.WaitUntil("the refusal", func() bool {
 		syncInTurn(laptop)
 		return len(listEvents[types.MessageFailed](laptop)) > 0
 	})
-	requireNoError(t, laptop.Block(bob.Fingerprint()))
+	require.NoError(t, laptop.Block(bob.Fingerprint()))
 	syncInTurn(laptop, phone)
 	laptop.expectStates(types.MessageStateFailed)
 	phone.expectStates(types.MessageStateFailed)

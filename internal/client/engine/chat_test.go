@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"example.org/vostok/client/types"
@@ -45,9 +46,9 @@ func (d *testDevice) buildOptions() types.Options {
 
 func (d *testDevice) adoptClient(c *Client, err error) *testDevice {
 	d.t.Helper()
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	d.Client = c
-	d.t.Cleanup(func() { requireNoError(d.t, c.Close()) })
+	d.t.Cleanup(func() { require.NoError(d.t, c.Close()) })
 	return d
 }
 
@@ -67,9 +68,9 @@ func (d *testDevice) openSameProfile() *testDevice {
 func (d *testDevice) importDevice(other *testDevice) {
 	d.t.Helper()
 	card, err := other.ExportContact()
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	_, err = d.ImportContacts(bytes.NewReader(card))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 }
 
 // startRun calls Run until the test ends, and returns once it is online.
@@ -81,7 +82,7 @@ func (d *testDevice) startRun() {
 	go func() { done <- d.Run(ctx) }()
 	d.t.Cleanup(func() {
 		cancel()
-		requireNoError(d.t, <-done)
+		require.NoError(d.t, <-done)
 	})
 	d.relays.WaitUntil("Run is online", func() bool { return len(listEvents[types.MailboxOnline](d)) > onlineCount })
 }
@@ -97,7 +98,7 @@ func (d *testDevice) sendText(to *testDevice, text string, expected types.Messag
 func (d *testDevice) listInbox() []string {
 	d.t.Helper()
 	messages, err := d.ListMessages(types.MessageQuery{IncomingOnly: true})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	var texts []string
 	for _, message := range messages {
 		texts = append(texts, message.Text)
@@ -109,7 +110,7 @@ func (d *testDevice) listInbox() []string {
 func (d *testDevice) syncAndExpectInbox(expected ...string) {
 	d.t.Helper()
 	d.relays.WaitUntilSettled()
-	requireNoError(d.t, d.Sync(d.t.Context()))
+	require.NoError(d.t, d.Sync(d.t.Context()))
 	if actual := d.listInbox(); !slices.Equal(actual, expected) {
 		d.t.Fatalf("inbox = %q, expected %q", actual, expected)
 	}
@@ -123,7 +124,7 @@ func (d *testDevice) waitForInbox(expected ...string) {
 func (d *testDevice) getFirstLogin() api.Credentials {
 	d.t.Helper()
 	mailboxes, err := profile.Read(d.Profile, (*store.Tx).ListMailboxes)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return profile.GetCredentials(mailboxes[0])
 }
 
@@ -187,7 +188,7 @@ func TestQueuedMessageSurvivesRelayOutage(t *testing.T) {
 		t.Error("Sync succeeded without a relay")
 	}
 	relays.Restart(0)
-	requireNoError(t, alice.openSameProfile().Sync(t.Context()))
+	require.NoError(t, alice.openSameProfile().Sync(t.Context()))
 	bob.syncAndExpectInbox("1", "2", "3")
 }
 
@@ -199,11 +200,11 @@ func TestRunTakesUpWorkOfAnotherProcess(t *testing.T) {
 		t.Errorf("second Run returned %v", err)
 	}
 	_, err := alice.openSameProfile().QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bob.waitForInbox("1")
 
 	moved, err := bob.openSameProfile().Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntil("alice has the new address", func() bool {
 		contact, err := alice.GetContact(bob.Fingerprint())
 		return err == nil && contact.Version == moved.Version
@@ -265,7 +266,7 @@ func TestMailToDrainingAddressIsStoredOnce(t *testing.T) {
 	alice.sendText(bob, "backlog", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	_, err := bob.Move(t.Context(), relays.Domain(2), types.MoveOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.sendText(bob, "late", types.MessageStateSubmitted) // The update is still held.
 	relays.Clock().Jump(13 * time.Minute)
 	relays.WaitUntilSettled()
@@ -274,7 +275,7 @@ func TestMailToDrainingAddressIsStoredOnce(t *testing.T) {
 		t.Errorf("fetched %d mails and stored %d messages, expected both copies of each and 2", fetchedCount, storedCount)
 	}
 	relays.Stop(1)
-	requireNoError(t, bob.Sync(t.Context()))
+	require.NoError(t, bob.Sync(t.Context()))
 }
 
 func TestMailboxThatLostItsHistoryIsReadFromTheStart(t *testing.T) {
@@ -291,7 +292,7 @@ func TestMailboxThatLostItsHistoryIsReadFromTheStart(t *testing.T) {
 			login := bob.getFirstLogin()
 			cursor := store.Cursor(relays.GetLastCursor(login))
 			corrupt(&cursor)
-			requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.SetStoredCursor(login.Address, cursor, "other") }))
+			require.NoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.SetStoredCursor(login.Address, cursor, "other") }))
 			bob.syncAndExpectInbox("1")
 		})
 	}
@@ -319,9 +320,9 @@ func TestNoReplayTieFutureDateGossipOrCardRegressesAList(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	d, login := createTestDevice(t, relays, 0), api.Credentials{Address: "gossiper@relay.test"}
 	card, err := d.ExportContact()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	cards, _, err := vcard.Parse(bytes.NewReader(card))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	gossiper, peerCount := certtest.NewUser(t, login.Address), 0
 
 	rapid.Check(t, func(rt *rapid.T) {
@@ -352,12 +353,12 @@ func TestNoReplayTieFutureDateGossipOrCardRegressesAList(t *testing.T) {
 			// All mail so far arrives again, newest first. The extra header makes
 			// the relay store it anew.
 			session, err := fetch.Dial(t.Context(), relays.Network(), cards[0].Address, d.getFirstLogin().Password)
-			requireNoError(rt, err)
+			require.NoError(rt, err)
 			for _, raw := range slices.Backward(history) {
-				requireNoError(rt, session.Append(t.Context(), append(fmt.Appendf(nil, "X-Replay: %d\r\n", step), raw...)))
+				require.NoError(rt, session.Append(t.Context(), append(fmt.Appendf(nil, "X-Replay: %d\r\n", step), raw...)))
 			}
 			session.Close()
-			requireNoError(rt, d.Sync(t.Context()))
+			require.NoError(rt, d.Sync(t.Context()))
 			if contact := builder.mustGetContact(peer); contact.Version != expected.Version || !slices.Equal(contact.Addresses, expected.Addresses) {
 				rt.Fatalf("contact = %+v, expected %+v", contact, expected)
 			}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -18,10 +20,10 @@ func TestFailuresAfterTheLoginGiveUpNoClosingMailbox(t *testing.T) {
 	relays.WaitUntilSettled()
 	login := bob.getFirstLogin()
 	closing := store.Mailbox{Address: login.Address, Password: login.Password, Draining: true, Closing: true}
-	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.PublishAccount([]byte{0}, nil) }))
+	require.NoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.PublishAccount([]byte{0}, nil) }))
 	openAndDisconnect := func(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
 		reader, err := bob.openMailbox(ctx, mailbox)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		reader.Close()
 		return reader, nil
 	}
@@ -40,7 +42,7 @@ func TestAddressThatWasSuspendedFor30DaysIsFetched(t *testing.T) {
 	former := bob.getFirstLogin().Address
 	applyAction := func(action relay.AccountAction) {
 		_, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: action})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	applyAction(relay.AccountSuspend)
 	alice.sendText(bob, "during the suspension", types.MessageStateSubmitted)
@@ -61,19 +63,19 @@ func TestClosingMailboxOnADeadRelayIsTriedWithBackoffUntilItReturns(t *testing.T
 	relays.Stop(1)
 	login := bob.getFirstLogin()
 	closing := store.Mailbox{Address: login.Address, Password: login.Password, Draining: true, Closing: true}
-	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.PublishAccount([]byte{0}, nil) }))
+	require.NoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.PublishAccount([]byte{0}, nil) }))
 	for range 60 {
 		relays.Clock().Jump(25 * time.Hour)
 		if err := bob.syncMailbox(t.Context(), closing, bob.openMailbox); err == nil {
 			t.Fatal("a stopped relay was fetched, or was not tried after a day")
 		}
 	}
-	requireNoError(t, bob.syncMailbox(t.Context(), closing, func(context.Context, store.Mailbox) (*mailboxReader, error) {
+	require.NoError(t, bob.syncMailbox(t.Context(), closing, func(context.Context, store.Mailbox) (*mailboxReader, error) {
 		return nil, errors.New("the device has connected during its backoff")
 	}))
 	relays.Restart(1)
 	relays.Clock().Jump(25 * time.Hour)
-	requireNoError(t, bob.syncMailbox(t.Context(), closing, bob.openMailbox))
+	require.NoError(t, bob.syncMailbox(t.Context(), closing, bob.openMailbox))
 	bob.waitForInbox("last")
 	if mailboxes, err := profile.Read(bob.Profile, (*store.Tx).ListMailboxes); err != nil || len(mailboxes) != 0 {
 		t.Errorf("ListMailboxes = %v, %v, expected none", mailboxes, err)

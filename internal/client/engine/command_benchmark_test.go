@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
@@ -49,7 +51,7 @@ func (r *commandRunner) storeMessages(count int) {
 	random := rand.New(rand.NewPCG(1, 2))
 	generateText, senders := newTextGenerator(random), rand.NewZipf(random, 1.1, 2, uint64(len(r.users)-1))
 	for first := 0; first < count; first += batchSize {
-		requireNoError(r.b, r.Store.Update(r.b.Context(), func(tx *store.Tx) (err error) {
+		require.NoError(r.b, r.Store.Update(r.b.Context(), func(tx *store.Tx) (err error) {
 			for index := first; index < min(first+batchSize, count) && err == nil; index++ {
 				user, sentAt := r.users[senders.Uint64()], time.Now().Add(time.Duration(index-count)*time.Minute)
 				message := store.Message{
@@ -79,7 +81,7 @@ func BenchmarkCommands(b *testing.B) {
 		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 	}
 	profile, statErr := os.Stat(store.GetDatabasePath(r.directory))
-	requireNoError(b, errors.Join(err, statErr))
+	require.NoError(b, errors.Join(err, statErr))
 	b.Logf("the profile has %d MiB", profile.Size()>>20)
 
 	runCount := 0
@@ -114,7 +116,7 @@ func BenchmarkStoreMessage(b *testing.B) {
 	d, generateText := newOfflineDevice(b), newTextGenerator(rand.New(rand.NewPCG(1, 2)))
 	start := getProcessCPUTime(b)
 	for b.Loop() {
-		requireNoError(b, d.Store.Update(b.Context(), func(tx *store.Tx) error {
+		require.NoError(b, d.Store.Update(b.Context(), func(tx *store.Tx) error {
 			_, _, err := tx.InsertMessage(store.Message{Contact: "A", MessageID: pgpmime.NewMessageID(), SentAt: time.Now(), StoredAt: time.Now(), Text: generateText()})
 			return err
 		}))

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
@@ -63,7 +65,7 @@ func TestAcknowledgementUsesOnlyTheConnectionThatCheckedTheCursor(t *testing.T) 
 func TestRunReadsItsBacklogOnOneConnectionBeforeItSubmits(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	_, err := alice.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var connections imapConnections
 	alice.adoptClient(Open(alice.directory, connections.buildOptions(alice, 0))).startRun()
 	alice.waitUntilQueueIsEmpty()

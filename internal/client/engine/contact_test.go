@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
@@ -50,7 +52,7 @@ func TestFindContact(t *testing.T) {
 	alice, impostor := certtest.NewUser(t, "alice@old.test"), certtest.NewUser(t, "impostor@relay.test")
 	d := newOfflineDevice(t, alice, impostor)
 	d.receiveMail(d.buildUpdate(alice.Certify(t, certtest.InitialVersion+1, "moved@new.test")))
-	requireNoError(t, d.RenameContact(impostor.Identity.Fingerprint(), "moved@new.test"))
+	require.NoError(t, d.RenameContact(impostor.Identity.Fingerprint(), "moved@new.test"))
 	fingerprint := alice.Identity.Fingerprint()
 	lowerCase := strings.ToLower(fingerprint.String())
 	for _, query := range []string{" ALICE ", "Moved@New.Test", "alice@old.test", lowerCase, lowerCase[:8]} {
@@ -64,11 +66,11 @@ func TestFindContact(t *testing.T) {
 		}
 	}
 
-	requireNoError(t, d.RenameContact(impostor.Identity.Fingerprint(), "Alice"))
+	require.NoError(t, d.RenameContact(impostor.Identity.Fingerprint(), "Alice"))
 	if _, err := d.FindContact("alice"); !errors.Is(err, contacts.ErrAmbiguousContact) {
 		t.Errorf("two equal names: %v", err)
 	}
-	requireNoError(t, d.Block(impostor.Identity.Fingerprint()))
+	require.NoError(t, d.Block(impostor.Identity.Fingerprint()))
 	if contact, err := d.FindContact("alice"); err != nil || contact.Fingerprint != fingerprint {
 		t.Errorf("after Block: %+v, %v", contact, err)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"example.org/vostok/client/types"
@@ -36,7 +37,7 @@ func (d *offlineDevice) buildDated(sender certtest.User, message pgpmime.Message
 	d.t.Helper()
 	message.From = sender.Address
 	raw, err := pgpmime.Encrypt(sender.Identity, sender.Certificate, []*cert.Certificate{d.user.Certificate}, message)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return raw
 }
 
@@ -46,7 +47,7 @@ func (d *offlineDevice) encryptPackets(packets []byte) []byte {
 	sessionKey := make([]byte, pgpmime.SessionKeySize)
 	keyPacket, keyErr := pgpmime.EncryptSessionKey(sessionKey, 2, d.user.Certificate, rand.Reader)
 	payload, payloadErr := pgpmime.EncryptPayload(sessionKey, 2, packets, rand.Reader)
-	requireNoError(d.t, errors.Join(keyErr, payloadErr))
+	require.NoError(d.t, errors.Join(keyErr, payloadErr))
 	return pgpmime.Envelope{From: "carol@mail.test", MessageID: pgpmime.NewMessageID(), Date: time.Now(), KeyPackets: [][]byte{keyPacket}, Payload: payload}.Encode()
 }
 
@@ -58,7 +59,7 @@ func signPlainMail(t *testing.T, signer *openpgp.Entity, carried *cert.Certifica
 		content = append(pgpmime.AppendAutocryptHeader(nil, "carol@mail.test", carried.Bytes()), content...)
 	}
 	var signature bytes.Buffer
-	requireNoError(t, openpgp.DetachSign(&signature, []*openpgp.Entity{signer}, bytes.NewReader(content), nil))
+	require.NoError(t, openpgp.DetachSign(&signature, []*openpgp.Entity{signer}, bytes.NewReader(content), nil))
 	return slices.Concat(pgpmime.NewLiteralPacket(content), signature.Bytes())
 }
 
@@ -66,7 +67,7 @@ func signPlainMail(t *testing.T, signer *openpgp.Entity, carried *cert.Certifica
 func (d *offlineDevice) describeHistory() string {
 	d.t.Helper()
 	messages, err := d.ListMessages(types.MessageQuery{SenderOrder: true})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	var entries []string
 	for _, message := range messages {
 		entry := message.Text
@@ -88,14 +89,14 @@ func (d *offlineDevice) expectHistory(expected string) {
 func TestSubkeySignsWithoutAutocryptUntilTheKeyIsRevoked(t *testing.T) {
 	d := newOfflineDevice(t)
 	carol, _ := certtest.NewPlainKey(t, "carol@mail.test")
-	requireNoError(t, carol.AddSigningSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA}))
+	require.NoError(t, carol.AddSigningSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA}))
 	original := certtest.ParseEntity(t, carol)
 	// The first mail of the batch brings the key for the second.
 	d.receiveMail(d.encryptPackets(signPlainMail(t, carol, original, "1")), d.encryptPackets(signPlainMail(t, carol, nil, "2")))
 	d.expectHistory("1 2")
 
 	stolen := [][]byte{d.encryptPackets(signPlainMail(t, carol, original, "3")), d.encryptPackets(signPlainMail(t, carol, nil, "4"))}
-	requireNoError(t, carol.Revoke(packet.KeyCompromised, "", nil))
+	require.NoError(t, carol.Revoke(packet.KeyCompromised, "", nil))
 	d.importCards(vcard.Card{Address: "carol@mail.test", Certificate: certtest.ParseEntity(t, carol)})
 	d.receiveMail(stolen...)
 	d.expectHistory("1 2")
@@ -105,11 +106,11 @@ func TestMailWaitsForItsSendersKey(t *testing.T) {
 	d := newOfflineDevice(t)
 	carol, withoutSubkey := certtest.NewPlainKey(t, "carol@mail.test")
 	d.receiveMail(d.encryptPackets(signPlainMail(t, carol, nil, "1")))
-	requireNoError(t, carol.AddSigningSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA}))
+	require.NoError(t, carol.AddSigningSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA}))
 	d.receiveMail(d.encryptPackets(signPlainMail(t, carol, nil, "2")))
 	for index, certificate := range []*cert.Certificate{withoutSubkey, certtest.ParseEntity(t, carol)} {
 		d.importCards(vcard.Card{Address: "carol@mail.test", Certificate: certificate})
-		requireNoError(t, d.syncChat(t.Context()))
+		require.NoError(t, d.syncChat(t.Context()))
 		d.expectHistory([]string{"1", "1 2"}[index])
 	}
 }
@@ -122,7 +123,7 @@ func TestCompressedMailIsDecodedAloneAndBlocksNoOther(t *testing.T) {
 		body := bytes.NewBuffer([]byte{byte(packet.CompressionZIP)})
 		writer, _ := flate.NewWriter(body, flate.BestSpeed)
 		_, err := writer.Write(packets)
-		requireNoError(t, errors.Join(err, writer.Close()))
+		require.NoError(t, errors.Join(err, writer.Close()))
 		return d.encryptPackets(pgppacket.Append(nil, pgppacket.TagCompressedData, body.Bytes()))
 	}
 	large := strings.Repeat("a", 1<<20)
@@ -133,7 +134,7 @@ func TestCompressedMailIsDecodedAloneAndBlocksNoOther(t *testing.T) {
 		batch = append(batch, fetch.Message{Raw: raw})
 	}
 	var runLengths []int
-	requireNoError(t, d.Chat.DecodeBatch(batch, func(run []chat.IncomingMail) error {
+	require.NoError(t, d.Chat.DecodeBatch(batch, func(run []chat.IncomingMail) error {
 		runLengths = append(runLengths, len(run))
 		return nil
 	}))
@@ -143,7 +144,7 @@ func TestCompressedMailIsDecodedAloneAndBlocksNoOther(t *testing.T) {
 		t.Errorf("the whole text has %d bytes, and the runs have the lengths %v; error %v", len(file.Data), runLengths, err)
 	}
 	export := filepath.Join(t.TempDir(), "export")
-	requireNoError(t, d.Store.Export(t.Context(), export, func(*store.Tx) error { return nil }, func() error { return nil }))
+	require.NoError(t, d.Store.Export(t.Context(), export, func(*store.Tx) error { return nil }, func() error { return nil }))
 	if info, err := os.Stat(export); err != nil || info.Size() > int64(len(large)/2) {
 		t.Errorf("the profile is %+v, error %v", info, err)
 	}
@@ -153,7 +154,7 @@ func TestAmendmentsAndOrderDoNotDependOnArrival(t *testing.T) {
 	bob, mallory := certtest.NewUser(t, "bob@relay2.test"), certtest.NewUser(t, "mallory@relay2.test")
 	rapid.Check(t, func(rt *rapid.T) {
 		d := seedOfflineDevice(rt, t.TempDir(), bob, mallory)
-		defer func() { requireNoError(rt, d.Close()) }()
+		defer func() { require.NoError(rt, d.Close()) }()
 		start := time.Now().Add(rapid.SampledFrom([]time.Duration{-24 * time.Hour, 0, 24 * time.Hour}).Draw(rt, "clock_offset"))
 		var mails [][]byte
 		add := func(sender certtest.User, id, text, headerName, target string) {
@@ -196,7 +197,7 @@ func TestExpiredAndDeletedTextLeavesTheProfile(t *testing.T) {
 		d.receiveMail(raw)
 	}
 	_, err := d.QueueDraft(t.Context(), types.Draft{Contact: bob.Identity.Fingerprint(), Text: secret})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d.expectHistory("stays " + secret + " " + secret)
 	d.Clock.Jump(time.Minute)
 	d.expectHistory("stays")
@@ -206,7 +207,7 @@ func TestExpiredAndDeletedTextLeavesTheProfile(t *testing.T) {
 	d.receiveMail(mails...)
 	d.expectHistory("stays")
 	// The profile stays open, as under Run.
-	defer func() { requireNoError(t, d.Close()) }()
+	defer func() { require.NoError(t, d.Close()) }()
 	paths, _ := filepath.Glob(filepath.Join(directory, "*"))
 	for _, path := range paths {
 		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(secret)) {
@@ -219,7 +220,7 @@ func TestTimerFollowsChatProgramsAndASiblingsHistory(t *testing.T) {
 	d := newOfflineDevice(t)
 	carol, certificate := certtest.NewPlainKey(t, "carol@mail.test")
 	row := store.Message{Contact: certificate.Fingerprint(), MessageID: "a", Text: "a", SentAt: time.Now().Add(-time.Hour), StoredAt: time.Now(), Details: store.MessageDetails{Timer: 60}}
-	requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error { return d.Chat.InsertMessage(tx, &row, nil) }))
+	require.NoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error { return d.Chat.InsertMessage(tx, &row, nil) }))
 	d.receiveMail(d.encryptPackets(signPlainMail(t, carol, certificate, "b")))
 	d.expectHistory("a b")
 	if timer, err := d.GetTimer(types.Chat{Contact: row.Contact}); err != nil || timer != time.Minute {
@@ -233,11 +234,11 @@ func TestContactStaysEligibleUnderAWrongClockOrAnOldCard(t *testing.T) {
 	d := newOfflineDevice(t)
 	d.importCards(vcard.Card{Certificate: carol.Certificate, Revision: time.Now().Add(-decade)})
 	_, err := d.QueueDraft(t.Context(), types.Draft{Contact: carol.Identity.Fingerprint(), Text: "hello"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d.Clock.Jump(-decade)
 	d.importCards(vcard.Card{Certificate: dave.Certificate})
 	arrivedAt := time.Unix(certtest.InitialVersion, 0).Add(time.Hour)
-	requireNoError(t, d.receiveBatch(t.Context(), d.user.Address, 1, []fetch.Message{
+	require.NoError(t, d.receiveBatch(t.Context(), d.user.Address, 1, []fetch.Message{
 		{UID: 1, ArrivedAt: arrivedAt, Raw: d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: "hello"})},
 	}))
 	for _, user := range []certtest.User{bob, carol, dave} {
@@ -251,7 +252,7 @@ func TestCardNeverReplacesTheUsersName(t *testing.T) {
 	bob, d := certtest.NewUser(t, "bob@relay2.test"), newOfflineDevice(t)
 	for _, step := range [][3]string{{"", "Bob", "Bob"}, {"", "Robert", "Robert"}, {"Dad", "Bob", "Dad"}} {
 		if step[0] != "" {
-			requireNoError(t, d.RenameContact(bob.Identity.Fingerprint(), step[0]))
+			require.NoError(t, d.RenameContact(bob.Identity.Fingerprint(), step[0]))
 		}
 		if d.importCards(vcard.Card{Name: step[1], Certificate: bob.Certificate}); d.mustGetContact(bob).Name != step[2] {
 			t.Errorf("after %q the name is %q", step, d.mustGetContact(bob).Name)
@@ -264,7 +265,7 @@ func TestPagingSearchAndIdempotency(t *testing.T) {
 	d := newOfflineDevice(t, bob)
 	for _, text := range []string{"Ä1", "b2", "Ä1", "ä3", "b4", "b5"} {
 		_, err := d.QueueDraft(t.Context(), types.Draft{Contact: bob.Identity.Fingerprint(), Text: text, IdempotencyKey: text})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	for expected, query := range map[string]types.MessageQuery{
 		"Ä1b2ä3b4b5": {}, "b4b5": {Limit: 2}, "Ä1b2": {Limit: 2, FromOldest: true}, "b2ä3": {Limit: 2, AfterID: 1},
@@ -286,7 +287,7 @@ func TestDeletedContactReturnsOnlyWithANewMessage(t *testing.T) {
 	d := newOfflineDevice(t, bob)
 	old := d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: "old"})
 	d.receiveMail(old)
-	requireNoError(t, d.DeleteContact(bob.Identity.Fingerprint()))
+	require.NoError(t, d.DeleteContact(bob.Identity.Fingerprint()))
 	d.receiveMail(old, d.buildUpdate(bob.Certify(t, certtest.InitialVersion+1, "bob@relay3.test")))
 	if _, err := d.FindContact("bob"); !errors.Is(err, contacts.ErrContactNotFound) || !d.mustGetContact(bob).LastSeen.IsZero() {
 		t.Errorf("FindContact returned %v, and the contact is %+v", err, d.mustGetContact(bob))

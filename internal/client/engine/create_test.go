@@ -6,13 +6,15 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestCreateDoesNotSignUpIfTheProfileCannotBeWritten(t *testing.T) {
 	relays, directory := relaytest.Start(t, 1, relaytest.Options{}), filepath.Join(t.TempDir(), "profile")
-	requireNoError(t, os.Symlink(filepath.Join(t.TempDir(), "missing", "profile"), directory))
+	require.NoError(t, os.Symlink(filepath.Join(t.TempDir(), "missing", "profile"), directory))
 	options := types.Options{Network: relays.Network(), WrapHTTPTransport: func(next http.RoundTripper) http.RoundTripper {
 		return transportFunc(func(request *http.Request) (*http.Response, error) {
 			t.Errorf("Create has sent %s %s", request.Method, request.URL.Path)

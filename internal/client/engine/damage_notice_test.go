@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/format/notice"
 )
@@ -15,11 +17,11 @@ func TestDamageNoticeMakesTheDeviceLookUpItsContacts(t *testing.T) {
 	mailbox := alice.getFirstLogin().Address
 	for index, sender := range []string{"stranger.test", mailbox.Domain()} {
 		message := fetch.Message{UID: 1, Raw: notice.FormatDamage(sender, "id@localhost", "keyupdate@relay3.test", time.Now())}
-		requireNoError(t, alice.receiveBatch(t.Context(), mailbox, uint32(index+1), []fetch.Message{message}))
+		require.NoError(t, alice.receiveBatch(t.Context(), mailbox, uint32(index+1), []fetch.Message{message}))
 		err := alice.Lookups.Reconcile(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		contact, err := alice.GetContact(bob.Fingerprint())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if hasMove := contact.Addresses[0].Domain() == relays.Domain(2); hasMove != (sender == mailbox.Domain()) {
 			t.Errorf("the contact has %v after a notice from %s", contact.Addresses, sender)
 		}

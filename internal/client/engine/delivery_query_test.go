@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/profile"
@@ -79,7 +81,7 @@ func (d *testDevice) syncUntilDelivery(expected types.DeliveryState) (last types
 		d.relays.Clock().Jump(10 * time.Second) // It ends the delay that a relay has asked for.
 		syncDevices(d)
 		messages, err := d.ListMessages(types.MessageQuery{})
-		requireNoError(d.t, err)
+		require.NoError(d.t, err)
 		last = messages[len(messages)-1]
 		return !slices.ContainsFunc(messages, func(message types.Message) bool { return message.Outgoing && message.Delivery != expected })
 	})
@@ -91,7 +93,7 @@ func TestValidReceiptsCauseNoQueryUntilTheRecheckClosesThem(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	alice, recorder := alice.openWithQueryRecorder()
 	_, err := alice.SendDrafts(t.Context(), slices.Repeat([]types.Draft{{Contact: bob.Fingerprint(), Text: "1"}}, messageCount))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.syncUntilDelivery(types.DeliveryDelivered)
 	syncInTurn(bob)
 	recorder.takeIDs()
@@ -131,7 +133,7 @@ func TestMessageInTheQueueStaysUnconfirmedAfterABlock(t *testing.T) {
 	relays.Stop(1)
 	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	alice.syncUntilDelivery(types.DeliveryWaiting)
-	requireNoError(t, alice.Block(bob.Fingerprint()))
+	require.NoError(t, alice.Block(bob.Fingerprint()))
 	alice.syncUntilDelivery(types.DeliveryUnconfirmed)
 }
 
@@ -140,7 +142,7 @@ func TestMessageThatIsTooLargeForOneRelayGoesThroughTheOther(t *testing.T) {
 	phone := alice.linkSibling()
 	relays.Reconfigure(2, func(config *relay.Config) { config.Limits.MessageBytes = 1 << 20 })
 	_, err := alice.AddAddress(t.Context(), relays.Domain(2))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file := &types.File{Name: "file", Data: make([]byte, 2<<20)}
 	_, _ = rand.Read(file.Data)
 	if sent := alice.sendAndGetMessage(types.Draft{Contact: bob.Fingerprint(), Text: "1", File: file}); sent.State != types.MessageStateSubmitted || sent.From.Domain() != relays.Domain(0) {
@@ -171,7 +173,7 @@ func TestNotificationFailsNoMessageThatIsStored(t *testing.T) {
 	relays.WaitUntilSettled()
 	report := dsn.Report{MessageID: sent.MessageID, Recipients: []dsn.Recipient{{Address: bob.getFirstLogin().Address, Action: dsn.Failed, Status: "5.0.0"}}}
 	for range 2 { // The first precedes the receipt.
-		requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error { return alice.Outgoing.ApplyReport(tx, report) }))
+		require.NoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error { return alice.Outgoing.ApplyReport(tx, report) }))
 		alice.syncUntilDelivery(types.DeliveryDelivered)
 	}
 	if count := len(listEvents[types.MessageSubmitted](alice)); count != 1 {
@@ -187,7 +189,7 @@ func TestResendToAHiddenAddressSharesNoIdentifierWithTheOriginal(t *testing.T) {
 	earlierIDs := recorder.takeIDs()
 	relays.Stop(1)
 	_, err := bob.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, NoForward: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.importDevice(bob)
 	relays.Clock().Jump(time.Hour)
 	alice.syncUntilDelivery(types.DeliveryDelivered)
@@ -197,7 +199,7 @@ func TestResendToAHiddenAddressSharesNoIdentifierWithTheOriginal(t *testing.T) {
 	bob.syncAndExpectInbox("1")
 	downloads := listEvents[types.MessageDownloaded](bob)
 	resent, err := mail.ReadMessage(bytes.NewReader(downloads[len(downloads)-1].Raw))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alias := strings.Trim(resent.Header.Get("Message-ID"), "<>")
 	if date, err := resent.Header.Date(); err != nil || date.Sub(sent.SentAt) < time.Hour || alias == sent.MessageID || len(alias) != len(sent.MessageID) {
 		t.Errorf("the resend has the outer Message-ID %q and Date %v, error %v; expected others than %q and %v", alias, date, err, sent.MessageID, sent.SentAt)
@@ -205,8 +207,8 @@ func TestResendToAHiddenAddressSharesNoIdentifierWithTheOriginal(t *testing.T) {
 
 	// A notification names the alias.
 	report := dsn.Report{MessageID: alias, Recipients: []dsn.Recipient{{Address: bob.getFirstLogin().Address, Action: dsn.Failed, Status: "5.0.0"}}}
-	requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
-		requireNoError(t, alice.Outgoing.ApplyReport(tx, report))
+	require.NoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
+		require.NoError(t, alice.Outgoing.ApplyReport(tx, report))
 		changed, err := tx.ListChangedDeliveries(2)
 		if len(changed) != 1 || changed[0].Message != sent.ID {
 			t.Errorf("the notification has changed the deliveries %v, expected that of message %d", changed, sent.ID)
@@ -225,7 +227,7 @@ func TestNewAddressIsNotUsedToAskAboutEarlierDeliveries(t *testing.T) {
 	earlierIDs := recorder.takeIDs()
 	recorder.formerLogin = alice.getFirstLogin().Address.String()
 	_, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, NoForward: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntilSettled()
 	// The first recheck is during the drain, and the second after it.
 	for range 3 {
@@ -245,6 +247,6 @@ func TestNewAddressIsNotUsedToAskAboutEarlierDeliveries(t *testing.T) {
 func (d *testDevice) sendAndGetMessage(draft types.Draft) types.Message {
 	d.t.Helper()
 	message, err := d.SendDraft(d.t.Context(), draft)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return message
 }

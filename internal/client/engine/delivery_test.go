@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/profile"
@@ -75,9 +77,9 @@ func TestContactWhoReturnsAfterTwoYearsIsReached(t *testing.T) {
 func TestRefusedMessageIsReportedAsFailed(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	unknown, err := bob.Identity.Certify(cert.RelayList{Addresses: []profile.Address{profile.Address("unknown@" + relays.Domain(1))}, Version: 1 << 31}, cert.Notations{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = alice.ImportContacts(bytes.NewReader(vcard.Format(vcard.Card{Certificate: unknown})))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	alice.syncAndExpectInbox()
 	failures := listEvents[types.MessageFailed](alice)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
@@ -27,7 +28,7 @@ func TestOlderMessageDoesNotRollBackAnAddressOrAName(t *testing.T) {
 		content := append(pgpmime.AppendAutocryptHeader(nil, "carol@mail.test", certificate.Bytes()), "From: "+from+"\r\n\r\ntext"...)
 		var signature bytes.Buffer
 		config := &packet.Config{Time: func() time.Time { return time.Now().Add(-age) }}
-		requireNoError(t, openpgp.DetachSign(&signature, []*openpgp.Entity{carol}, bytes.NewReader(content), config))
+		require.NoError(t, openpgp.DetachSign(&signature, []*openpgp.Entity{carol}, bytes.NewReader(content), config))
 		return slices.Concat(pgpmime.NewLiteralPacket(content), signature.Bytes())
 	}
 	expectContact := func(raw []byte, expected string) {
@@ -46,7 +47,7 @@ func TestOlderMessageDoesNotRollBackAnAddressOrAName(t *testing.T) {
 	})
 	stale.LastSeen = time.Now().Add(time.Minute)
 	encoded, encodeErr := json.Marshal([]outgoing.SyncedContact{stale})
-	requireNoError(t, errors.Join(err, encodeErr))
+	require.NoError(t, errors.Join(err, encodeErr))
 	for _, raw := range [][]byte{d.encryptPackets(signMail("Carol <carol@new.test>", time.Minute)), d.encryptPackets(old), d.buildContactSync(d.user, encoded)} {
 		expectContact(raw, "Carol[carol@new.test]")
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/profile"
@@ -22,12 +24,12 @@ import (
 func (d *testDevice) exportLinkFile() []byte {
 	d.t.Helper()
 	path := filepath.Join(d.t.TempDir(), "link")
-	requireNoError(d.t, d.ExportDevice(d.t.Context(), path))
+	require.NoError(d.t, d.ExportDevice(d.t.Context(), path))
 	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
 		d.t.Fatalf("link file: %v, %v", info, err)
 	}
 	linkFile, err := os.ReadFile(path)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return linkFile
 }
 
@@ -40,20 +42,20 @@ func (d *testDevice) importLinkFile(linkFile []byte, name string) *testDevice {
 func (d *testDevice) linkSibling() *testDevice {
 	d.t.Helper()
 	sibling := d.importLinkFile(d.exportLinkFile(), "sibling")
-	requireNoError(d.t, d.Sync(d.t.Context()))
+	require.NoError(d.t, d.Sync(d.t.Context()))
 	return sibling
 }
 
 func (d *testDevice) moveTo(relayIndex int) {
 	d.t.Helper()
 	_, err := d.Move(d.t.Context(), d.relays.Domain(relayIndex), types.MoveOptions{Now: true})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 }
 
 func syncDevices(devices ...*testDevice) {
 	for _, d := range devices {
 		d.t.Helper()
-		requireNoError(d.t, d.Sync(d.t.Context()))
+		require.NoError(d.t, d.Sync(d.t.Context()))
 	}
 }
 
@@ -108,12 +110,12 @@ func TestContactsBlocksAndSentMessagesSync(t *testing.T) {
 	phone, carol := alice.linkSibling(), createTestDevice(t, relays, 1)
 	phone.importDevice(carol)
 	phone.sendText(carol, "from the phone", types.MessageStateSubmitted)
-	requireNoError(t, errors.Join(alice.Block(bob.Fingerprint()), phone.RenameContact(bob.Fingerprint(), "Robert")))
+	require.NoError(t, errors.Join(alice.Block(bob.Fingerprint()), phone.RenameContact(bob.Fingerprint(), "Robert")))
 	syncDevices(alice, phone, alice)
 
 	listed, err := alice.ListContacts()
 	phoneContacts, phoneErr := phone.ListContacts()
-	requireNoError(t, errors.Join(err, phoneErr))
+	require.NoError(t, errors.Join(err, phoneErr))
 	isEdited := func(contact types.Contact) bool { return contact.Name == "Robert" && contact.Blocked }
 	if !reflect.DeepEqual(listed, phoneContacts) || len(listed) != 2 || !slices.ContainsFunc(listed, isEdited) {
 		t.Errorf("contacts = %+v and %+v", listed, phoneContacts)
@@ -129,7 +131,7 @@ func TestContactsBlocksAndSentMessagesSync(t *testing.T) {
 	// The unblock follows the block, though its device's clock is behind.
 	behind := &testDevice{t: t, relays: relays, directory: phone.directory}
 	behind.adoptClient(Open(phone.directory, types.Options{Network: relays.Network(), Clock: clock.New(clock.Settings{Offset: -time.Hour})}))
-	requireNoError(t, behind.Unblock(bob.Fingerprint()))
+	require.NoError(t, behind.Unblock(bob.Fingerprint()))
 	syncDevices(phone, alice)
 	if contact, err := alice.GetContact(bob.Fingerprint()); err != nil || contact.Blocked {
 		t.Errorf("after Unblock: %+v, %v", contact, err)
@@ -140,12 +142,12 @@ func TestContactsBlocksAndSentMessagesSync(t *testing.T) {
 func snapshotRelayDisk(t *testing.T, relays *relaytest.Network, relayIndex int) (rollBack func()) {
 	oldDisk, storeDirectory := t.TempDir(), filepath.Join(relays.Config(relayIndex).Directory, "store")
 	relays.Stop(relayIndex)
-	requireNoError(t, os.CopyFS(oldDisk, os.DirFS(storeDirectory)))
+	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(storeDirectory)))
 	relays.Restart(relayIndex)
 	return func() {
 		relays.Stop(relayIndex)
-		requireNoError(t, os.RemoveAll(storeDirectory))
-		requireNoError(t, os.CopyFS(storeDirectory, os.DirFS(oldDisk)))
+		require.NoError(t, os.RemoveAll(storeDirectory))
+		require.NoError(t, os.CopyFS(storeDirectory, os.DirFS(oldDisk)))
 		relays.RestartWithoutWitnesses(relayIndex)
 	}
 }
@@ -168,7 +170,7 @@ func TestRemovedDeviceStopsAndHoldsNoMail(t *testing.T) {
 		t.Error("a device removed itself")
 	}
 	_, err := bob.RemoveDevice(t.Context(), "Sibling")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if err := phone.Sync(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
 		t.Errorf("Sync returned %v", err)
 	}
@@ -212,7 +214,7 @@ func TestMailboxIsFetchedOnceMoreAfterItsDrain(t *testing.T) {
 	alice.sendText(bob, "last", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	replacement := relays.CreateAccount(2)
-	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error {
 		certificate, err := tx.GetOwnCertificate()
 		return errors.Join(err, tx.PublishAccount(certificate, []store.Mailbox{{Address: replacement.Address, Password: replacement.Password}}))
 	}))

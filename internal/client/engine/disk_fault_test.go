@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -21,9 +23,9 @@ func (d *testDevice) reopenAfterKill(isFailing func(machine.SQLiteOperation) boo
 	next := &testDevice{t: d.t, relays: d.relays, directory: d.t.TempDir()}
 	for _, suffix := range []string{"", "-wal"} {
 		content, err := os.ReadFile(store.GetDatabasePath(d.directory) + suffix)
-		requireNoError(d.t, errors.Join(err, os.WriteFile(store.GetDatabasePath(next.directory)+suffix, content, 0o600)))
+		require.NoError(d.t, errors.Join(err, os.WriteFile(store.GetDatabasePath(next.directory)+suffix, content, 0o600)))
 	}
-	requireNoError(d.t, machine.InjectSQLiteFaults(next.directory, isFailing))
+	require.NoError(d.t, machine.InjectSQLiteFaults(next.directory, isFailing))
 	return next.adoptClient(Open(next.directory, next.buildOptions()))
 }
 
@@ -40,7 +42,7 @@ func TestMailIsNotAcknowledgedWhileSyncsFail(t *testing.T) {
 	})
 	failing := alice.reopenAfterKill(func(operation machine.SQLiteOperation) bool { return operation == machine.SQLiteSync })
 	mailboxes, err := profile.Read(failing.Profile, (*store.Tx).ListMailboxes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := failing.acknowledgeMail(t.Context(), mailboxes[0], 0); !errors.Is(err, store.ErrDatabase) {
 		t.Errorf("acknowledgeMail = %v, expected ErrDatabase", err)
 	}
@@ -56,14 +58,14 @@ func TestFailedExportLeavesNoReservationAndNoFile(t *testing.T) {
 	successCount.Store(1 << 30)
 	alice = alice.reopenAfterKill(isFailing)
 	outputDirectory := t.TempDir()
-	requireNoError(t, machine.InjectSQLiteFaults(outputDirectory, isFailing))
+	require.NoError(t, machine.InjectSQLiteFaults(outputDirectory, isFailing))
 	for count := int64(0); ; count++ {
 		successCount.Store(count)
 		err := alice.Devices.ExportDevice(t.Context(), filepath.Join(outputDirectory, "link"))
 		successCount.Store(1 << 30)
 		paths, _ := filepath.Glob(filepath.Join(outputDirectory, "*"))
 		devices, listErr := alice.reopenAfterKill(isFailing).ListDevices()
-		requireNoError(t, listErr)
+		require.NoError(t, listErr)
 		if err == nil && len(paths) == 1 && len(devices) == 2 && count > 0 {
 			return
 		} else if err == nil || len(paths) > 0 || len(devices) > 1 {
@@ -82,7 +84,7 @@ func TestMailThatDoesNotFitIsReportedAndNotDownloadedAgain(t *testing.T) {
 	})
 	bob.sendDraft(types.Draft{Contact: alice.Fingerprint(), Text: "video", File: &types.File{Name: "video", Data: generateIncompressibleData(1 << 20)}})
 	mailboxes, err := profile.Read(alice.Profile, (*store.Tx).ListMailboxes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntil("the disk has refused the message", func() bool {
 		failureCount.Store(1)
 		return alice.syncMailbox(t.Context(), mailboxes[0], alice.openMailbox) != nil && len(listEvents[types.MessageDownloaded](alice)) > 0
@@ -106,7 +108,7 @@ func TestMailThatDoesNotFitIsReportedAndNotDownloadedAgain(t *testing.T) {
 func TestLinkAfterAWithdrawalNeedsNoWrite(t *testing.T) {
 	_, alice, _ := startChat(t, 2)
 	earlier, err := alice.GetInviteLink("")
-	requireNoError(t, errors.Join(err, alice.WithdrawInviteLink("")))
+	require.NoError(t, errors.Join(err, alice.WithdrawInviteLink("")))
 	full := alice.reopenAfterKill(func(operation machine.SQLiteOperation) bool { return operation == machine.SQLiteWrite })
 	if later, err := full.GetInviteLink(""); err != nil || later == earlier {
 		t.Errorf("GetInviteLink returned the earlier link, or the error %v", err)

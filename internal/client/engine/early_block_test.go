@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 )
 
@@ -16,7 +18,7 @@ func TestSendAppliesNoBlockToUnreadMail(t *testing.T) {
 	bob.importDevice(laptop)
 	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	laptop.syncAndExpectInbox("1")
-	requireNoError(t, errors.Join(laptop.Block(bob.Fingerprint()), laptop.PublishContactChanges(t.Context())))
+	require.NoError(t, errors.Join(laptop.Block(bob.Fingerprint()), laptop.PublishContactChanges(t.Context())))
 	syncInTurn(laptop)
 	phone.sendText(carol, "2", types.MessageStateSubmitted)
 	phone.syncAndExpectInbox("1")

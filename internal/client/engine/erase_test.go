@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/store"
@@ -22,7 +24,7 @@ func TestTextThatAnotherProcessDeletesLeavesEveryFile(t *testing.T) {
 	const secret = "secret-text"
 	bob, directory := certtest.NewUser(t, "bob@relay2.test"), t.TempDir()
 	d := seedOfflineDevice(t, directory, bob)
-	defer func() { requireNoError(t, d.Close()) }()
+	defer func() { require.NoError(t, d.Close()) }()
 	d.receiveMail(d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: secret}))
 	// A kill during an export leaves its temporary file.
 	var temporaryPaths []string
@@ -36,11 +38,11 @@ func TestTextThatAnotherProcessDeletesLeavesEveryFile(t *testing.T) {
 	if !bytes.Contains(snapshot, []byte(secret)) {
 		t.Fatalf("Export has the temporary files %v, expected one with the text; error %v", temporaryPaths, err)
 	}
-	requireNoError(t, os.WriteFile(temporaryPaths[0], snapshot, 0o600))
+	require.NoError(t, os.WriteFile(temporaryPaths[0], snapshot, 0o600))
 	other, err := Open(directory, types.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = other.DeleteMessage(t.Context(), 1)
-	requireNoError(t, errors.Join(err, other.Close(), d.syncChat(t.Context())))
+	require.NoError(t, errors.Join(err, other.Close(), d.syncChat(t.Context())))
 	paths, _ := filepath.Glob(filepath.Join(directory, "*"))
 	for _, path := range paths {
 		if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(secret)) {
@@ -76,7 +78,7 @@ func TestSyncAndSendEraseExpiredTextFromEveryFile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const secret = "secret-text"
 			relays, alice, bob := startChat(t, 2)
-			requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+			require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 			alice.sendText(bob, secret, types.MessageStateSubmitted)
 			isStored := func() bool {
 				paths, _ := filepath.Glob(filepath.Join(alice.directory, "*"))

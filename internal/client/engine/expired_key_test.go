@@ -6,6 +6,7 @@ import (
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
@@ -17,7 +18,7 @@ func (d *testDevice) importEntity(entity *openpgp.Entity, owner address.Address)
 	d.t.Helper()
 	card := vcard.Format(vcard.Card{Address: owner, Certificate: certtest.ParseEntity(d.t, entity), Revision: d.Clock.Now()})
 	_, err := d.ImportContacts(bytes.NewReader(card))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 }
 
 // countMailAfterKeyRenewal sends a group message while a member's encryption subkey has expired, and returns the
@@ -28,12 +29,12 @@ func countMailAfterKeyRenewal(t *testing.T, isRenewedOnSibling bool) int {
 	entity, certificate := certtest.NewPlainKey(t, member.Address)
 	subkey, lifetimeSeconds := entity.Subkeys[0], uint32(60)
 	subkey.Bindings[0].Packet.KeyLifetimeSecs = &lifetimeSeconds
-	requireNoError(t, subkey.Bindings[0].Packet.SignKey(subkey.PublicKey, entity.PrivateKey, nil))
+	require.NoError(t, subkey.Bindings[0].Packet.SignKey(subkey.PublicKey, entity.PrivateKey, nil))
 	alice.importEntity(entity, member.Address)
 	group, err := alice.CreateGroup("Hiking", bob.Fingerprint(), certificate.Fingerprint())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = alice.SendDraft(t.Context(), types.Draft{Group: group.ID, Text: "1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	bob.syncAndExpectInbox("1")
 	syncInTurn(phone)
 
@@ -41,7 +42,7 @@ func countMailAfterKeyRenewal(t *testing.T, isRenewedOnSibling bool) int {
 	if isRenewedOnSibling {
 		device = phone
 	}
-	requireNoError(t, entity.AddEncryptionSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA, Curve: packet.Curve25519}))
+	require.NoError(t, entity.AddEncryptionSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA, Curve: packet.Curve25519}))
 	device.importEntity(entity, member.Address)
 	syncInTurn(device, device)
 	relays.WaitUntilSettled()

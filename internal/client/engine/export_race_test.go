@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -21,18 +23,18 @@ func TestMessageThatIsSentDuringAnExportReachesTheNewDevice(t *testing.T) {
 		_, sendErr = alice.SendDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "during the export"})
 	})
 	// SQLite first opens the link file after the snapshot, and before the reservation.
-	requireNoError(t, machine.InjectSQLiteFaults(filepath.Dir(path), func(machine.SQLiteOperation) bool {
+	require.NoError(t, machine.InjectSQLiteFaults(filepath.Dir(path), func(machine.SQLiteOperation) bool {
 		sendOnce()
 		return false
 	}))
-	requireNoError(t, alice.Devices.ExportDevice(t.Context(), path))
-	requireNoError(t, sendErr)
+	require.NoError(t, alice.Devices.ExportDevice(t.Context(), path))
+	require.NoError(t, sendErr)
 	linkFile, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	sibling := alice.importLinkFile(linkFile, "sibling")
 	getLastMessageID := func() int64 {
 		id, err := profile.Read(sibling.Profile, (*store.Tx).GetLastMessageID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return id
 	}
 	if id := getLastMessageID(); id != 0 {

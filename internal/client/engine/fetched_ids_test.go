@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay/relaytest"
@@ -17,8 +19,8 @@ func (d *testDevice) acknowledgeID(number byte, siblings ...*testDevice) api.Del
 	d.t.Helper()
 	login, id := d.getFirstLogin(), api.DeliveryID{number}
 	_, err := d.relays.API().PutFetchedIDs(d.t.Context(), login, []api.FetchedWeek{{Age: 1, IDs: []api.DeliveryID{id}}})
-	requireNoError(d.t, err)
-	requireNoError(d.t, d.relays.SubmitMail(login, relaytest.NewMail(d.t, login.Address), login.Address))
+	require.NoError(d.t, err)
+	require.NoError(d.t, d.relays.SubmitMail(login, relaytest.NewMail(d.t, login.Address), login.Address))
 	syncDevices(append(siblings, d)...)
 	return id
 }
@@ -27,7 +29,7 @@ func (d *testDevice) acknowledgeID(number byte, siblings ...*testDevice) api.Del
 func (d *testDevice) hasFetchedID(id api.DeliveryID) bool {
 	d.t.Helper()
 	page, err := d.relays.API().GetFetchedIDs(d.t.Context(), d.getFirstLogin(), api.FetchedIndexWeeks, "")
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return slices.ContainsFunc(page.Weeks, func(week api.FetchedWeek) bool { return week.Age > 0 && slices.Contains(week.IDs, id) })
 }
 
@@ -132,7 +134,7 @@ func TestNoEarlierIDFollowsAChangeThatHidesTheList(t *testing.T) {
 			relays.Clock().Jump(25 * time.Hour)
 			syncDevices(bob)
 			_, err := bob.Move(t.Context(), relays.Domain(2), options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			later := bob.acknowledgeID(2)
 			bob.expectFetchedID(earlier, false)
 			bob.moveTo(3)
@@ -151,13 +153,13 @@ func TestIndexOfSeveralPagesIsCarriedWhole(t *testing.T) {
 			week.IDs = append(week.IDs, api.DeliveryID{1, byte(number), byte(number >> 8), byte(age)})
 		}
 		_, err := relays.API().PutFetchedIDs(t.Context(), bob.getFirstLogin(), []api.FetchedWeek{week})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	bob.moveTo(2)
 	var ids []api.DeliveryID
 	for cursor, hasMore := "", true; hasMore; hasMore = cursor != "" {
 		page, err := relays.API().GetFetchedIDs(t.Context(), bob.getFirstLogin(), api.FetchedIndexWeeks, cursor)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, week := range page.Weeks {
 			ids = append(ids, week.IDs...)
 		}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -26,7 +28,7 @@ func TestDeviceRetiresItsFormerAddressAgainAfterARestore(t *testing.T) {
 			former, directory := bob.getFirstLogin().Address, relays.Config(1).Directory
 			var archive bytes.Buffer
 			_, err := relay.Backup(t.Context(), directory, &archive)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			bob.moveTo(2)
 			relays.WaitUntil("the device has stopped fetching the former address", func() bool {
 				relays.Clock().Jump(week)
@@ -35,19 +37,19 @@ func TestDeviceRetiresItsFormerAddressAgainAfterARestore(t *testing.T) {
 				return err == nil && len(mailboxes) == 1
 			})
 			if isForgotten {
-				requireNoError(t, bob.Drains.ForgetAddress(t.Context(), former.String()))
+				require.NoError(t, bob.Drains.ForgetAddress(t.Context(), former.String()))
 			}
 			relays.Stop(1)
-			requireNoError(t, os.RemoveAll(directory))
+			require.NoError(t, os.RemoveAll(directory))
 			_, err = relay.Restore(t.Context(), directory, &archive)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			relays.Restart(1)
 			// Alice has not read the update.
 			alice.sendText(bob, "after the restore", types.MessageStateSubmitted)
 			relays.WaitUntilSettled()
 			getState := func() relay.AccountInfo {
 				info, err := relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: relay.AccountShow})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				return info
 			}
 			for range 3 {
@@ -104,7 +106,7 @@ func requireNoLogin(t *testing.T, relays *relaytest.Network, former profile.Addr
 func restartWithEmptyStore(t *testing.T, relays *relaytest.Network, relayIndex int) {
 	t.Helper()
 	directory := relays.Config(relayIndex).Directory
-	requireNoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "store")), os.RemoveAll(filepath.Join(directory, relay.StoreMarkerName))))
+	require.NoError(t, errors.Join(os.RemoveAll(filepath.Join(directory, "store")), os.RemoveAll(filepath.Join(directory, relay.StoreMarkerName))))
 	relays.Restart(relayIndex)
 }
 
@@ -115,7 +117,7 @@ func TestDeviceThatMissedTheWholeDrainGivesALaterOwnerNoList(t *testing.T) {
 			"sync": func(d *testDevice) { _ = d.Sync(d.t.Context()) }, // An uninformed sibling may fail at its former address.
 			"status": func(d *testDevice) {
 				_, err := d.GetStatus(d.t.Context())
-				requireNoError(d.t, err)
+				require.NoError(d.t, err)
 			},
 		} {
 			t.Run(returning+"/"+firstCall, func(t *testing.T) {
@@ -140,7 +142,7 @@ func TestDeviceThatMissedTheWholeDrainGivesALaterOwnerNoList(t *testing.T) {
 					relays.Clock().Jump(time.Hour)
 				}
 				status, err := device.GetStatus(t.Context())
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if drainCount := relays.GetStatus(1).Drains; drainCount != 0 || len(status.Drains) != 0 || status.Addresses[0].Domain() != relays.Domain(2) {
 					t.Errorf("the later owner has %d drains, expected 0; the device has the addresses %v and the drains %+v", drainCount, status.Addresses, status.Drains)
 				}

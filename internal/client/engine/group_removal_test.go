@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
@@ -55,7 +57,7 @@ func (o offlineChat) RenameGroup(ctx context.Context, id, name string) (types.Gr
 
 func (d *testDevice) requireGroup(group types.Group, err error) types.Group {
 	d.t.Helper()
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return group
 }
 
@@ -71,10 +73,10 @@ func TestSiblingAdoptsOnlyTheRecipientsAtWriting(t *testing.T) {
 	dave := createTestDevice(t, laptop.relays, 1)
 	laptop.importDevice(dave)
 	phone := laptop.linkSibling()
-	requireNoError(t, laptop.Block(carol.Fingerprint()))
+	require.NoError(t, laptop.Block(carol.Fingerprint()))
 	message, err := laptop.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "2"})
-	requireNoError(t, err)
-	requireNoError(t, laptop.Unblock(carol.Fingerprint()))
+	require.NoError(t, err)
+	require.NoError(t, laptop.Unblock(carol.Fingerprint()))
 	laptop.requireGroup(laptop.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 	syncInTurn(phone)
 	deliveries, err := profile.Read(phone.Profile, func(tx *store.Tx) ([]store.Delivery, error) {
@@ -103,7 +105,7 @@ func TestRemovalNoticeShowsNoLaterState(t *testing.T) {
 
 func TestQueuedRemovalDoesNotExpire(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
-	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Minute))
+	require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Minute))
 	alice.requireGroup(alice.openOfflineChat().RemoveGroupMember(t.Context(), group.ID, bob.Fingerprint()))
 	alice.relays.Clock().Jump(2 * time.Minute)
 	syncInTurn(alice, carol)
@@ -112,7 +114,7 @@ func TestQueuedRemovalDoesNotExpire(t *testing.T) {
 
 func TestRemovalByABlockedMemberApplies(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
-	requireNoError(t, alice.Block(bob.Fingerprint()))
+	require.NoError(t, alice.Block(bob.Fingerprint()))
 	bob.requireGroup(bob.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint()))
 	alice.syncAndExpectInbox()
 	alice.expectMembership(group.ID, carol, false)
@@ -124,9 +126,9 @@ func TestJoinRequestDoesNotUndoALaterRemoval(t *testing.T) {
 	dave.importDevice(alice)
 	bob.importDevice(dave)
 	link, err := alice.GetInviteLink(group.ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = dave.Join(t.Context(), link)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.relays.WaitUntilSettled()
 	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 	bob.requireGroup(bob.RemoveGroupMember(t.Context(), group.ID, dave.Fingerprint()))
@@ -155,9 +157,9 @@ func TestRemovalThatReferencesTheAdditionWinsWithAnEarlierDate(t *testing.T) {
 	d, removed := newOfflineDevice(t, bob, carol), carol.Identity.Fingerprint()
 	d.Clock.Jump(time.Hour)
 	group, err := d.CreateGroup("Hiking", bob.Identity.Fingerprint(), removed)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	first, err := d.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d.receiveMail(d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: "removed", Previous: first.MessageID, Headers: map[string]string{
 		"chat-group-id": group.ID, "chat-group-member-removed-fpr": removed.String(),
 		"chat-group-member-fpr": fmt.Sprint(d.Fingerprint(), " ", removed), "chat-group-member-timestamps": fmt.Sprint(0, time.Now().Unix()),

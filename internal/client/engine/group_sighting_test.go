@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/fetch"
@@ -45,18 +47,18 @@ func TestHistoryCarriesTheMembersOfAGroupOnce(t *testing.T) {
 	group, alice, _, _ := startGroup(t)
 	phone, from := alice.linkSibling(), alice.getFirstLogin().Address
 	syncInTurn(phone, alice, phone)
-	requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
 		for index := range 2 { // Each message takes one mail.
 			now := alice.Clock.Now()
 			row := store.Message{Group: group.ID, Outgoing: true, From: from, MessageID: fmt.Sprint(index), State: types.MessageStateSubmitted, SentAt: now, StoredAt: now}
-			requireNoError(t, alice.Chat.InsertMessage(tx, &row, []pgpmime.Attachment{{FileName: "photo", Data: make([]byte, 2200<<10)}}))
+			require.NoError(t, alice.Chat.InsertMessage(tx, &row, []pgpmime.Attachment{{FileName: "photo", Data: make([]byte, 2200<<10)}}))
 		}
 		return alice.Siblings.RequestComparison(tx)
 	}))
 	syncInTurn(alice, phone, alice, phone)
 	var contactCounts []int
 	for _, event := range listEvents[types.MessageDownloaded](phone) {
-		requireNoError(t, phone.Chat.DecodeBatch([]fetch.Message{{Raw: event.Raw}}, func(mails []chat.IncomingMail) error {
+		require.NoError(t, phone.Chat.DecodeBatch([]fetch.Message{{Raw: event.Raw}}, func(mails []chat.IncomingMail) error {
 			received := mails[0].Received
 			if received == nil || received.Headers[chat.HeaderContactSync] != "history-1" || len(received.Attachments) < 2 {
 				return nil

@@ -11,6 +11,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
@@ -31,7 +33,7 @@ func startGroup(t *testing.T) (group types.Group, alice, bob, carol *testDevice)
 	carol = createTestDevice(t, relays, 2)
 	alice.importDevice(carol)
 	group, err := alice.CreateGroup("Hiking", bob.Fingerprint(), carol.Fingerprint())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.sendDraft(types.Draft{Group: group.ID, Text: "1"})
 	bob.syncAndExpectInbox("1")
 	carol.syncAndExpectInbox("1")
@@ -55,7 +57,7 @@ func TestRemovedMemberGetsNoFurtherMessage(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
 	phone := alice.linkSibling()
 	_, err := phone.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncDevices(alice)
 	alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	notice := "Removed " + carol.getFirstLogin().Address.String() + "."
@@ -85,7 +87,7 @@ func TestLargestFileArrivesIntact(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	data := make([]byte, chat.MaxFileSize+1)
 	_, err := rand.Read(data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := alice.SendDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), File: &types.File{Data: data}}); err == nil {
 		t.Error("a file above the limit was accepted")
 	}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/outgoing"
@@ -17,13 +19,13 @@ import (
 func (d *testDevice) composeDelayedMail(groupID string, recipient *testDevice, edits ...func(*pgpmime.Message)) outgoing.Mail {
 	mail, err := profile.Read(d.Profile, func(tx *store.Tx) (outgoing.Mail, error) {
 		content, err := d.Compose(tx, store.Message{Group: groupID, MessageID: "delayed@localhost", SentAt: d.Clock.Now(), Text: "delayed"}, false)
-		requireNoError(d.t, err)
+		require.NoError(d.t, err)
 		for _, edit := range edits {
 			edit(&content)
 		}
 		return d.Outgoing.NewMail(tx, content)
 	})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	mail.AddRecipient(recipient.getCertificate(), recipient.getCertificate().RelayList().Addresses)
 	return mail
 }
@@ -41,9 +43,9 @@ func TestGossipRevealsNoHiddenAddress(t *testing.T) {
 			alice.sendDraft(types.Draft{Group: group.ID, Text: "1"})
 			syncInTurn(bob, mallory)
 			expected, backup, delayed := alice.getCertificate().RelayList().Addresses, alice.writeBackup(), alice.composeDelayedMail(group.ID, bob)
-			requireNoError(t, alice.Block(mallory.Fingerprint()))
+			require.NoError(t, alice.Block(mallory.Fingerprint()))
 			_, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, RetireLocator: true})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			alice.sendText(bob, "2", types.MessageStateSubmitted)
 			syncInTurn(bob)
 			switch trigger {
@@ -51,7 +53,7 @@ func TestGossipRevealsNoHiddenAddress(t *testing.T) {
 				alice.restoreFrom(backup, false).sendDraft(types.Draft{Group: group.ID, Text: "3"})
 			case "earlier message arrives":
 				_, _, err := alice.Outgoing.SubmitMail(t.Context(), delayed)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			case "mover adds a member":
 				alice.importDevice(dave)
 				alice.sendText(dave, "3", types.MessageStateSubmitted)
@@ -84,7 +86,7 @@ func TestNewMemberOfALaterGroupLearnsAHiddenAddress(t *testing.T) {
 			bob.importDevice(alice)
 			bob.importDevice(dave)
 			_, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, RetireLocator: true})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			alice.sendText(bob, "1", types.MessageStateSubmitted)
 			carol.importDevice(alice)
 			syncInTurn(bob)
@@ -105,13 +107,13 @@ func TestNewMemberOfALaterGroupLearnsAHiddenAddress(t *testing.T) {
 
 func (d *testDevice) listContactAddresses(other *testDevice) []profile.Address {
 	contact, err := d.GetContact(other.Fingerprint())
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return contact.Addresses
 }
 
 func (d *testDevice) retireLocator(relayIndex int) {
 	_, err := d.Move(d.t.Context(), d.relays.Domain(relayIndex), types.MoveOptions{Now: true, RetireLocator: true})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 }
 
 // expectIntroduction adds a new user to the group, who must learn the current addresses of mover once that has synced.
@@ -158,10 +160,10 @@ func TestMoverIntroducesThemselvesInALaterGroup(t *testing.T) {
 			case "mover moves again":
 				_, err = alice.Move(t.Context(), relays.Domain(3), types.MoveOptions{})
 			}
-			requireNoError(t, err)
+			require.NoError(t, err)
 			bob.importDevice(alice)
 			_, _, err = carol.Outgoing.SubmitMail(t.Context(), mail)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			bob.syncUntilStored("delayed")
 			bob.expectIntroduction(group.ID, alice)
 		})
@@ -180,11 +182,11 @@ func TestMoverIntroducesThemselvesToANewMember(t *testing.T) {
 				syncInTurn(bob)
 			}
 			_, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{RetireLocator: true})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			if trigger == "newer list precedes the message" {
 				_, err = alice.AddAddress(t.Context(), relays.Domain(3))
-				requireNoError(t, err)
+				require.NoError(t, err)
 				bob.importDevice(alice)
 			}
 			bob.syncUntilStored("2")
@@ -217,7 +219,7 @@ func TestGossipOfAnEarlierLocatorRevealsNoLaterAddress(t *testing.T) {
 func TestNewContactGossipsNoHiddenAddress(t *testing.T) {
 	group, alice, _, mallory := startGroup(t)
 	dave, expected := createTestDevice(t, alice.relays, 1), mallory.listContactAddresses(alice)
-	requireNoError(t, alice.Block(mallory.Fingerprint()))
+	require.NoError(t, alice.Block(mallory.Fingerprint()))
 	alice.retireLocator(3)
 	alice.importDevice(dave)
 	alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
@@ -245,7 +247,7 @@ func TestRemovalNoticeNamesNoHiddenAddress(t *testing.T) {
 			group, alice, bob, mallory := startGroup(t)
 			dave := createTestDevice(t, alice.relays, 1)
 			dave.importDevice(alice)
-			requireNoError(t, alice.Block(mallory.Fingerprint()))
+			require.NoError(t, alice.Block(mallory.Fingerprint()))
 			alice.retireLocator(3)
 			if alice.relays.WaitUntilSettled(); hasUpdate {
 				dave.importDevice(alice)
@@ -258,7 +260,7 @@ func TestRemovalNoticeNamesNoHiddenAddress(t *testing.T) {
 			hidden := alice.getCertificate().RelayList().Addresses[0]
 			for _, downloaded := range listEvents[types.MessageDownloaded](mallory) {
 				received, err := pgpmime.Decrypt(mallory.Identity, downloaded.Raw, nil)
-				if requireNoError(t, err); slices.Contains(received.To, hidden) {
+				if require.NoError(t, err); slices.Contains(received.To, hidden) {
 					t.Errorf("%q lists the hidden address: %q", received.Text, received.To)
 				}
 			}
@@ -283,12 +285,12 @@ func TestMessageThatOmitsABlockedMemberCausesNoLeak(t *testing.T) {
 			relays.WaitUntilSettled()
 			syncInTurn(bob)
 			expected := alice.getCertificate().RelayList().Addresses
-			requireNoError(t, alice.Block(mallory.Fingerprint()))
+			require.NoError(t, alice.Block(mallory.Fingerprint()))
 			alice.retireLocator(2)
 			delayed := alice.composeDelayedMail(group.ID, bob)
 			bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, mallory.Fingerprint()))
 			_, _, err := alice.Outgoing.SubmitMail(t.Context(), delayed)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			bob.syncUntilStored("delayed")
 			bob.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			mallory.syncUntilStored("2")
@@ -302,12 +304,12 @@ func TestMessageThatOmitsABlockedMemberCausesNoLeak(t *testing.T) {
 func TestRemovalNoticeReplacesAStoredHiddenAddress(t *testing.T) {
 	group, alice, bob, mallory := startGroup(t)
 	expected := "Removed " + alice.getFirstLogin().Address.String() + "."
-	requireNoError(t, alice.Block(mallory.Fingerprint()))
+	require.NoError(t, alice.Block(mallory.Fingerprint()))
 	alice.retireLocator(3)
 	bob.importDevice(alice)
-	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error {
 		state, err := chat.RequireGroup(tx, group.ID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		state.FindMember(alice.Fingerprint()).Address = alice.getCertificate().RelayList().Addresses[0]
 		return tx.PutGroup(state)
 	}))
@@ -328,10 +330,10 @@ func TestMoverIntroducesThemselvesToNobodyWhoMayBeExcluded(t *testing.T) {
 			expected := dave.listContactAddresses(alice)
 			switch trigger {
 			case "blocked member":
-				requireNoError(t, alice.Block(mallory.Fingerprint()))
+				require.NoError(t, alice.Block(mallory.Fingerprint()))
 			case "deleted contact":
 				alice.importDevice(dave)
-				requireNoError(t, alice.DeleteContact(dave.Fingerprint()))
+				require.NoError(t, alice.DeleteContact(dave.Fingerprint()))
 			}
 			alice.retireLocator(3)
 			if alice.relays.WaitUntilSettled(); trigger == "stranger's group" {
@@ -356,7 +358,7 @@ func TestMessageThatOvertakesTheAdditionOfABlockedContactCausesNoLeak(t *testing
 	alice.importDevice(mallory)
 	bob.importDevice(mallory)
 	expected := alice.getCertificate().RelayList().Addresses
-	requireNoError(t, alice.Block(mallory.Fingerprint()))
+	require.NoError(t, alice.Block(mallory.Fingerprint()))
 	alice.relays.Stop(1)
 	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, mallory.Fingerprint()))
 	alice.retireLocator(3)

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -86,9 +88,9 @@ func (a *privacyAudit) recordRequest(request *http.Request) error {
 // recordMail takes the last lines of the armor as a sample of the ciphertext.
 func (a *privacyAudit) recordMail(download types.MessageDownloaded) {
 	parsed, err := mail.ReadMessage(bytes.NewReader(download.Raw))
-	requireNoError(a.t, err)
+	require.NoError(a.t, err)
 	body, err := io.ReadAll(parsed.Body)
-	requireNoError(a.t, err)
+	require.NoError(a.t, err)
 	sender := address.Address(strings.Trim(parsed.Header.Get("From"), "<>"))
 	a.record(disclosure{sender: sender, recipient: download.Mailbox, kind: "Message-ID", value: parsed.Header.Get("Message-ID")})
 	if armor, _, isEncrypted := strings.Cut(string(body), "-----END PGP"); isEncrypted {
@@ -99,7 +101,7 @@ func (a *privacyAudit) recordMail(download types.MessageDownloaded) {
 // recordIndex records the fetched index of d's newest address.
 func (a *privacyAudit) recordIndex(d *testDevice) {
 	page, err := a.relays.API().GetFetchedIDs(a.t.Context(), d.getFirstLogin(), api.FetchedIndexWeeks, "")
-	requireNoError(a.t, err)
+	require.NoError(a.t, err)
 	for _, week := range page.Weeks {
 		a.recordIDs("", d.getFirstLogin().Address, week.IDs)
 	}
@@ -184,7 +186,7 @@ func (a *privacyAudit) expectAbsent(mailbox address.Address, ids []api.DeliveryI
 	a.t.Helper()
 	stranger := a.relays.CreateAccount(slices.IndexFunc(a.relays.Network().Domains(), func(domain string) bool { return domain == mailbox.Domain() }))
 	report, err := a.relays.API().QueryDeliveries(a.t.Context(), stranger, api.DeliveryRequest{Queries: []api.DeliveryQuery{{Address: mailbox, IDs: ids}}})
-	requireNoError(a.t, err)
+	require.NoError(a.t, err)
 	for index, answer := range report.Answers[0] {
 		if answer.Status != api.DeliveryAbsent {
 			a.t.Errorf("%s answers %q for the earlier ID %s, expected %q", mailbox, answer.Status, ids[index], api.DeliveryAbsent)
@@ -198,7 +200,7 @@ func (a *privacyAudit) hideMove(d *testDevice, relayIndex int, options types.Mov
 	a.recordIndex(d)
 	options.Now = true
 	_, err := d.Move(a.t.Context(), a.relays.Domain(relayIndex), options)
-	requireNoError(a.t, err)
+	require.NoError(a.t, err)
 	return former
 }
 
@@ -304,8 +306,8 @@ func lookUpAfterAHiddenMove(t *testing.T, stoppedIndexes ...int) (indexes []int)
 	for _, index := range stoppedIndexes {
 		a.relays.Stop(index)
 	}
-	requireNoError(t, mover.Store.Update(t.Context(), locate.RequestAllLookups))
-	requireNoError(t, mover.Lookups.Reconcile(t.Context()))
+	require.NoError(t, mover.Store.Update(t.Context(), locate.RequestAllLookups))
+	require.NoError(t, mover.Lookups.Reconcile(t.Context()))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for index := range 4 {
@@ -347,7 +349,7 @@ func TestBlockedContactCannotRecognizeTheNewAddress(t *testing.T) {
 			}
 			writeAll("first", member)
 			writeAll("before", member, mover, blocked)
-			requireNoError(t, mover.Block(blocked.Fingerprint()))
+			require.NoError(t, mover.Block(blocked.Fingerprint()))
 			if hasEarlierDrain {
 				mover.moveTo(4)
 			}

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
@@ -44,12 +46,12 @@ func transferHistory(t *testing.T, messageCount, filesPerMessage, fileSize int, 
 		return limitedConnection{connection, &remainingBytes}, nil
 	})
 	laptop.adoptClient(Open(laptop.directory, options))
-	requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
 		for index := range messageCount {
 			now, data := laptop.Clock.Now(), make([]byte, fileSize)
 			rand.Read(data)
 			row := store.Message{Contact: bob.Fingerprint(), MessageID: fmt.Sprint(index), State: types.MessageStateReceived, SentAt: now, StoredAt: now}
-			requireNoError(t, laptop.Chat.InsertMessage(tx, &row, slices.Repeat([]pgpmime.Attachment{{FileName: "photo", Data: data}}, filesPerMessage)))
+			require.NoError(t, laptop.Chat.InsertMessage(tx, &row, slices.Repeat([]pgpmime.Attachment{{FileName: "photo", Data: data}}, filesPerMessage)))
 		}
 		return laptop.Siblings.RequestComparison(tx)
 	}))

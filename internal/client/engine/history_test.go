@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
@@ -56,11 +58,11 @@ func generateIncompressibleData(size int) []byte {
 // transferHistory stores one message of contact for each of fileLists, and reports whether a sibling gets the same files.
 func (d *testDevice) transferHistory(contact *testDevice, fileLists [][]pgpmime.Attachment) bool {
 	t, phone := d.t, d.linkSibling()
-	requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
 		for index, files := range fileLists {
 			now := d.Clock.Now()
 			row := store.Message{Contact: contact.Fingerprint(), MessageID: fmt.Sprint(index), State: types.MessageStateReceived, SentAt: now, StoredAt: now}
-			requireNoError(t, d.Chat.InsertMessage(tx, &row, files))
+			require.NoError(t, d.Chat.InsertMessage(tx, &row, files))
 		}
 		return d.Siblings.RequestComparison(tx)
 	}))
@@ -75,12 +77,12 @@ func (d *testDevice) transferHistory(contact *testDevice, fileLists [][]pgpmime.
 func (d *testDevice) readAllFiles() map[string][]types.File {
 	d.t.Helper()
 	messages, err := d.ListMessages(types.MessageQuery{})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	files := make(map[string][]types.File)
 	for _, message := range messages {
 		for index := range message.Attachments {
 			file, err := d.ReadAttachment(message.ID, index)
-			requireNoError(d.t, err)
+			require.NoError(d.t, err)
 			files[message.MessageID] = append(files[message.MessageID], file)
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/invitation"
 	"example.org/vostok/internal/format/record"
@@ -19,19 +21,19 @@ func TestInviteLinkLastsUntilAnyDeviceWithdrawsIt(t *testing.T) {
 		isValid bool
 	}{
 		"reset on a sibling": {func(d *testDevice) *testDevice {
-			requireNoError(d.t, d.linkSibling().WithdrawInviteLink(""))
+			require.NoError(d.t, d.linkSibling().WithdrawInviteLink(""))
 			return d
 		}, false},
 		"restore": {func(d *testDevice) *testDevice { return d.restoreBackup(false) }, true},
 		"reset after the backup": {func(d *testDevice) *testDevice {
 			backup := d.writeBackup()
-			requireNoError(d.t, d.WithdrawInviteLink(""))
+			require.NoError(d.t, d.WithdrawInviteLink(""))
 			return d.restoreFrom(backup, false)
 		}, false},
 		"made by schema version 3 without a locator": {func(d *testDevice) *testDevice {
 			text, err := d.GetInviteLink("")
 			link, parseErr := invitation.Parse(text)
-			requireNoError(d.t, errors.Join(err, parseErr, d.Store.Update(d.t.Context(), func(tx *store.Tx) error {
+			require.NoError(d.t, errors.Join(err, parseErr, d.Store.Update(d.t.Context(), func(tx *store.Tx) error {
 				return tx.PutInvitation(store.Invitation{Token: link.Token, Scope: fmt.Sprint(d.DeviceID, record.Key{})})
 			})))
 			return d
@@ -42,10 +44,10 @@ func TestInviteLinkLastsUntilAnyDeviceWithdrawsIt(t *testing.T) {
 			relays := relaytest.Start(t, 1, relaytest.Options{})
 			alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
 			link, err := alice.GetInviteLink("")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			alice = test.change(alice)
 			_, err = bob.Join(t.Context(), link)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			exchangeMail(alice, bob)
 			if _, err := bob.GetContact(alice.Fingerprint()); (err == nil) != test.isValid {
 				t.Errorf("GetContact returned %v, expected isValid = %t", err, test.isValid)
@@ -66,7 +68,7 @@ func TestInviteLinkOutlivesItsRelayUnlessItIsWithdrawn(t *testing.T) {
 			syncDevices(d)
 		}, true},
 		"reset before the move": {func(d *testDevice) {
-			requireNoError(d.t, d.WithdrawInviteLink(""))
+			require.NoError(d.t, d.WithdrawInviteLink(""))
 			d.moveTo(1)
 		}, false},
 	} {
@@ -76,7 +78,7 @@ func TestInviteLinkOutlivesItsRelayUnlessItIsWithdrawn(t *testing.T) {
 			alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 2)
 			text, err := alice.GetInviteLink("")
 			link, parseErr := invitation.Parse(text)
-			requireNoError(t, errors.Join(err, parseErr))
+			require.NoError(t, errors.Join(err, parseErr))
 			test.move(alice)
 			relays.Stop(0)
 			if found, err := bob.Records.LookUpInviter(t.Context(), link.Locator); err != nil || (len(found) > 0) != test.isValid {
@@ -86,7 +88,7 @@ func TestInviteLinkOutlivesItsRelayUnlessItIsWithdrawn(t *testing.T) {
 				return
 			}
 			_, err = bob.Join(t.Context(), text)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			relays.WaitUntil("both are contacts", func() bool {
 				_, _ = alice.Sync(t.Context()), bob.Sync(t.Context()) // The old relay fails.
 				_, aliceErr := alice.GetContact(bob.Fingerprint())
@@ -102,9 +104,9 @@ func TestStatusListsAJoinUntilTheInviterAnswers(t *testing.T) {
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
 	link, err := alice.GetInviteLink("")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	joined, err := bob.Join(t.Context(), link)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if status, err := bob.GetStatus(t.Context()); err != nil || len(status.PendingJoins) != 1 || status.PendingJoins[0] != joined {
 		t.Errorf("GetStatus has the joins %+v and the error %v, expected %+v", status.PendingJoins, err, joined)
 	}
@@ -117,7 +119,7 @@ func TestStatusListsAJoinUntilTheInviterAnswers(t *testing.T) {
 func TestWithdrawalOfALinkFailsUntilARestoreCannotUndoIt(t *testing.T) {
 	relays, alice, _ := startChat(t, 2)
 	withdrawn, err := alice.GetInviteLink("")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	backup := alice.writeBackup()
 	relays.Stop(0)
 	if err := alice.WithdrawInviteLink(""); !errors.Is(err, errUnpublishedWithdrawal) {

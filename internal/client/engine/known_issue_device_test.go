@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ProtonMail/go-crypto/openpgp"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/knownissue"
@@ -21,7 +22,7 @@ func TestKnownIssueSiblingShowsMailThatFollowsAnOfflineBlock(t *testing.T) {
 	relays, bob, laptop := startChat(t, 2)
 	laptop.importDevice(bob)
 	phone := laptop.linkSibling()
-	requireNoError(t, laptop.Block(bob.Fingerprint()))
+	require.NoError(t, laptop.Block(bob.Fingerprint()))
 	relays.Clock().Jump(time.Second)
 	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
@@ -51,16 +52,16 @@ func TestKnownIssueRestoreRemovesBothClonesOfAMachine(t *testing.T) {
 // removeBackupLocation rewrites the backup at path without the file name, as an earlier release wrote it.
 func removeBackupLocation(t *testing.T, path string) {
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	header, ciphertext, _ := bytes.Cut(content, []byte("\n"))
 	passphrase := []byte("passphrase")
 	message, err := openpgp.ReadMessage(bytes.NewReader(ciphertext), nil, func([]openpgp.Key, bool) ([]byte, error) { return passphrase, nil }, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	output := bytes.NewBuffer(slices.Concat(header, []byte("\n")))
 	plaintext, err := openpgp.SymmetricallyEncrypt(output, passphrase, &openpgp.FileHints{IsBinary: true}, nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = io.Copy(plaintext, message.UnverifiedBody)
-	requireNoError(t, errors.Join(err, plaintext.Close(), os.WriteFile(path, output.Bytes(), 0o600)))
+	require.NoError(t, errors.Join(err, plaintext.Close(), os.WriteFile(path, output.Bytes(), 0o600)))
 }
 
 // An earlier release ended a group's link at a removal without a record of it, so keeping the link could readmit that member.
@@ -68,7 +69,7 @@ func TestKnownIssueRestoreEndsTheGroupLinksOfAnEarlierRelease(t *testing.T) {
 	group, alice, _, _ := startGroup(t)
 	contactLink, contactErr := alice.GetInviteLink("")
 	groupLink, err := alice.GetInviteLink(group.ID)
-	requireNoError(t, errors.Join(contactErr, err))
+	require.NoError(t, errors.Join(contactErr, err))
 	backup := alice.writeBackup()
 	removeBackupLocation(t, backup)
 	restored := alice.restoreFrom(backup, false)
@@ -76,6 +77,6 @@ func TestKnownIssueRestoreEndsTheGroupLinksOfAnEarlierRelease(t *testing.T) {
 		t.Errorf("GetInviteLink returned a new one-to-one link, or the error %v", err)
 	}
 	current, err := restored.GetInviteLink(group.ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	knownissue.ExpectFailure(t, current == groupLink, "the group has a new link, expected the earlier one")
 }

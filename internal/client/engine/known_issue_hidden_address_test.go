@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/knownissue"
 )
@@ -36,7 +38,7 @@ func checkUnsharedHiddenAddress(t *testing.T) {
 func checkSharedHiddenAddress(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)
 	mallory := bob.importOtherProgram("mallory@relay2.test")
-	requireNoError(t, alice.Block(alice.importOtherProgram("mallory@relay2.test")))
+	require.NoError(t, alice.Block(alice.importOtherProgram("mallory@relay2.test")))
 	alice.retireLocator(3)
 	alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	bob.syncUntilStored("2")

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
@@ -36,7 +38,7 @@ func TestLargeFileIsDownloadedFromOneAddress(t *testing.T) {
 	const fileSize = 2 << 20
 	relays, alice, bob := startChat(t, 3)
 	_, err := bob.AddAddress(t.Context(), relays.Domain(2))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Clock().Jump(15 * time.Minute) // The hold ends.
 	alice.importDevice(bob)
 	alice.sendRandomFile(bob, fileSize)
@@ -50,7 +52,7 @@ func TestLargeFileIsDownloadedFromOneAddress(t *testing.T) {
 		t.Errorf("the device has read %d bytes for a file of %d, expected one copy", readBytes.Load(), fileSize)
 	}
 	mailboxes, err := profile.Read(bob.Profile, (*store.Tx).ListMailboxes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, mailbox := range mailboxes {
 		progress, err := profile.Read(bob.Profile, func(tx *store.Tx) (store.MailboxProgress, error) {
 			progress, _, err := tx.GetMailboxProgress(mailbox.Address)
@@ -70,18 +72,18 @@ func TestDamagedCopyDoesNotSuppressTheLargeFileOnAnotherRelay(t *testing.T) {
 	damaged := bytes.Clone(genuine)
 	copy(damaged[len(damaged)/2+bytes.IndexByte(damaged[len(damaged)/2:], '\n')+1:], "AAAAAAAAAAAAAAAA")
 	fetchDirectly := func(mailbox profile.Address, raw []byte) {
-		requireNoError(t, bob.receiveBatch(t.Context(), mailbox, 1, []fetch.Message{{UID: 1, Raw: raw}}))
+		require.NoError(t, bob.receiveBatch(t.Context(), mailbox, 1, []fetch.Message{{UID: 1, Raw: raw}}))
 	}
 	isCopy := func() bool {
 		filter := &copyFilter{client: bob.Client}
 		defer filter.releaseClaim()
 		isCopy, err := filter.isCopy(t.Context(), append([]byte("Received: by another relay\r\n"), genuine[:40<<10]...))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return isCopy
 	}
 	added, err := bob.Moves.SaveAddition(t.Context(), relays.Domain(2))
-	requireNoError(t, err)
-	requireNoError(t, added.Announce(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, added.Announce(t.Context()))
 	if fetchDirectly(added.GetResult(t.Context(), nil).Address, damaged); isCopy() || len(bob.listInbox()) > 0 {
 		t.Fatal("a damaged copy counts as stored")
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
@@ -19,7 +21,7 @@ func TestContactsDeletionOfAMessageUndoesNoLaterContactDeletion(t *testing.T) {
 	relays.Clock().Jump(2 * time.Minute)
 	bob.deleteFirstMessage()
 	syncInTurn(laptop)
-	requireNoError(t, laptop.DeleteContact(bob.Fingerprint()))
+	require.NoError(t, laptop.DeleteContact(bob.Fingerprint()))
 	syncInTurn(laptop, phone)
 	phone.expectContactCount(0)
 }
@@ -28,7 +30,7 @@ func TestOwnGroupMessageUndoesOnlyAnEarlierContactDeletion(t *testing.T) {
 	group, _, laptop, carol := startGroup(t)
 	phone := laptop.linkSibling()
 	laptop.sendDraft(types.Draft{Group: group.ID, Text: "1"})
-	requireNoError(t, laptop.DeleteContact(carol.Fingerprint()))
+	require.NoError(t, laptop.DeleteContact(carol.Fingerprint()))
 	syncInTurn(laptop, phone)
 	phone.expectContactCount(1)
 	laptop.sendDraft(types.Draft{Group: group.ID, Text: "2"})
@@ -39,7 +41,7 @@ func TestOwnGroupMessageUndoesOnlyAnEarlierContactDeletion(t *testing.T) {
 func TestGroupMessageUndoesADeletionWithAFastClock(t *testing.T) {
 	group, _, laptop, carol := startGroup(t)
 	phone := laptop.linkSibling().openWithClockOffset(5 * time.Minute)
-	requireNoError(t, phone.DeleteContact(carol.Fingerprint()))
+	require.NoError(t, phone.DeleteContact(carol.Fingerprint()))
 	syncInTurn(phone, laptop)
 	laptop.expectContactCount(1)
 	laptop.sendDraft(types.Draft{Group: group.ID, Text: "2"})
@@ -56,7 +58,7 @@ func TestContactDeletionOutlastsAGroupMessageFromAFastClock(t *testing.T) {
 	laptop.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 	syncInTurn(phone)
 	phone.expectTexts("1", "2")
-	requireNoError(t, phone.DeleteContact(bob.Fingerprint()))
+	require.NoError(t, phone.DeleteContact(bob.Fingerprint()))
 	syncInTurn(phone, laptop, phone, laptop)
 	contact, err := profile.Read(laptop.Profile, func(tx *store.Tx) (store.Contact, error) { return contacts.RequireContact(tx, bob.Fingerprint()) })
 	if err != nil || contact.DeletedAt.IsZero() {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/move"
@@ -18,7 +20,7 @@ import (
 func announceClosing(t *testing.T, relays *relaytest.Network, relayIndex int, suggested ...string) {
 	t.Helper()
 	_, err := relays.Server(relayIndex).SetShutdown(t.Context(), &api.ShutdownNotice{Date: relays.Clock().Now().Add(40 * 24 * time.Hour), SuggestedRelays: suggested})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 // startMoveOnSibling returns a device that has a shutdown notice, and does not know that its sibling has moved to relay3.test.
@@ -56,7 +58,7 @@ func TestStatusReportsNoProblemWithTheCompleteMoveOfASibling(t *testing.T) {
 				t.Fatalf("ReplaceAddresses = %+v, %v; expected a queued change", result, err)
 			}
 			if hasReadRecord {
-				requireNoError(t, laptop.Moves.MergeAccountRecord(t.Context()))
+				require.NoError(t, laptop.Moves.MergeAccountRecord(t.Context()))
 			}
 			status, err := laptop.GetStatus(t.Context())
 			if err != nil || status.State != result.State || status.Problem != "" || len(status.Drains) != 1 || !status.Drains[0].Forwarding {
@@ -106,7 +108,7 @@ func TestLeavingKeepsTheAddressesOnOtherRelays(t *testing.T) {
 			relays, alice, _ := startChat(t, 4)
 			for _, domain := range []string{"relay2.test", "relay3.test"} {
 				_, err := alice.AddAddress(t.Context(), domain)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			announceClosing(t, relays, 0, test.suggested...)
 			if _, err := alice.ReplaceAddresses(t.Context(), "", types.MoveOptions{RetireLocator: true}); err == nil {

@@ -3,15 +3,17 @@ package engine
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 )
 
 func (d *testDevice) deleteFirstMessage() {
 	d.t.Helper()
 	messages, err := d.ListMessages(types.MessageQuery{})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	_, err = d.DeleteMessage(d.t.Context(), messages[0].ID)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 }
 
 // restoreAfterLocalDeletion returns a phone that has compared only with the laptop, which has deleted
@@ -40,15 +42,15 @@ func TestHistoryRevivesNoPlaceholderThatWasDeletedEverywhere(t *testing.T) {
 	t.Parallel()
 	for name, deleteEverywhere := range map[string]func(bob, phone *testDevice){
 		"by its author":    func(bob, _ *testDevice) { bob.deleteFirstMessage() },
-		"with its contact": func(bob, phone *testDevice) { requireNoError(phone.t, phone.DeleteContact(bob.Fingerprint())) },
+		"with its contact": func(bob, phone *testDevice) { require.NoError(phone.t, phone.DeleteContact(bob.Fingerprint())) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			bob, _, tablet, phone := restoreAfterLocalDeletion(t)
-			requireNoError(t, tablet.readBeforeSending(t.Context()))
+			require.NoError(t, tablet.readBeforeSending(t.Context()))
 			deleteEverywhere(bob, phone)
 			syncInTurn(phone)
 			_, err := tablet.Siblings.Reconcile(t.Context())
-			requireNoError(t, err)
+			require.NoError(t, err)
 			syncInTurn(phone)
 			phone.expectTexts()
 		})

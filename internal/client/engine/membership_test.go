@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
@@ -26,7 +28,7 @@ import (
 func (d *testDevice) getCertificate() *cert.Certificate {
 	d.t.Helper()
 	own, err := profile.Read(d.Profile, profile.GetOwnCertificate)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return own
 }
 
@@ -48,15 +50,15 @@ func TestMessageWaitsForAMembersKey(t *testing.T) {
 	sendToBob := func(message pgpmime.Message) {
 		message.From, message.MessageID, message.Date = alice.Address, pgpmime.NewMessageID(), time.Now()
 		raw, err := pgpmime.Encrypt(alice.Identity, alice.Certificate, []*cert.Certificate{bob.getCertificate()}, message)
-		requireNoError(t, err)
-		requireNoError(t, relays.SubmitMail(login, raw, bob.getFirstLogin().Address))
+		require.NoError(t, err)
+		require.NoError(t, relays.SubmitMail(login, raw, bob.getFirstLogin().Address))
 	}
 	sendToBob(pgpmime.Message{Text: "welcome", To: []profile.Address{bob.getFirstLogin().Address, carol.getFirstLogin().Address}, Headers: map[string]string{
 		"chat-group-id": "abcdefghijk", "chat-group-member-fpr": fmt.Sprint(bob.Fingerprint(), " ", carol.Fingerprint()),
 	}})
 	bob.syncAndExpectInbox("welcome")
 	_, err := bob.SendDraft(t.Context(), types.Draft{Group: "abcdefghijk", Text: "reply"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	carol.syncAndExpectInbox()
 	if received, err := pgpmime.Decrypt(alice.Identity, relays.FetchMail(login)[0], nil); err != nil || received.Headers["vostok-lacks-keys"] == "" {
 		t.Fatalf("the reply does not ask for the key: %+v, %v", received, err)
@@ -71,19 +73,19 @@ func TestQueuedMessageSkipsWhomItMayNoLongerReach(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
 	queue := func(text string) types.Message {
 		message, err := alice.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: text})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return message
 	}
 	_, err := alice.DeleteMessage(t.Context(), queue("deleted").ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	queue("2")
 	_, err = alice.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	removal := "Removed " + carol.getFirstLogin().Address.String() + "."
 	carol.syncAndExpectInbox("1", removal)
 	bob.syncAndExpectInbox("1", "2", removal)
 	queue("blocked")
-	requireNoError(t, alice.Block(bob.Fingerprint()))
+	require.NoError(t, alice.Block(bob.Fingerprint()))
 	syncDevices(alice)
 	bob.syncAndExpectInbox("1", "2", removal)
 }
@@ -93,16 +95,16 @@ func TestGroupHidesARetiredListFromABlockedMember(t *testing.T) {
 	for _, leavesGroup := range []bool{false, true} {
 		t.Run(fmt.Sprint("leaves=", leavesGroup), func(t *testing.T) {
 			group, alice, bob, mallory := startGroup(t)
-			requireNoError(t, alice.Block(mallory.Fingerprint()))
+			require.NoError(t, alice.Block(mallory.Fingerprint()))
 			if shared, err := alice.ListGroupsWithBlockedMembers(); err != nil || len(shared) != 1 {
 				t.Errorf("ListGroupsWithBlockedMembers = %v, %v", shared, err)
 			}
 			if leavesGroup {
 				_, err := alice.RemoveGroupMember(t.Context(), group.ID, alice.Fingerprint())
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			moved, err := alice.Move(t.Context(), alice.relays.Domain(3), types.MoveOptions{Now: true, RetireLocator: true})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if !leavesGroup {
 				alice.sendDraft(types.Draft{Group: group.ID, Text: "moved"})
 			}
@@ -114,7 +116,7 @@ func TestGroupHidesARetiredListFromABlockedMember(t *testing.T) {
 			mallory.syncAndExpectInbox("1", "later")
 			for _, downloaded := range listEvents[types.MessageDownloaded](mallory) {
 				received, err := pgpmime.Decrypt(mallory.Identity, downloaded.Raw, nil)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				shown := fmt.Sprint(received.To, received.Headers)
 				for _, gossip := range received.Gossip {
 					shown += fmt.Sprint(gossip.Address, gossip.Certificate.RelayList())
@@ -131,9 +133,9 @@ func TestResendHidesARetiredListFromABlockedContact(t *testing.T) {
 	relays, alice, mallory := startChat(t, 3)
 	alice.sendText(mallory, "before the block", types.MessageStateSubmitted)
 	mallory.syncAndExpectInbox("before the block")
-	requireNoError(t, alice.Block(mallory.Fingerprint()))
+	require.NoError(t, alice.Block(mallory.Fingerprint()))
 	moved, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, RetireLocator: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Stop(0)
 	syncDevices(alice)
 	relays.Restart(0)
@@ -148,16 +150,16 @@ func TestInviteLinkAdmitsUntilItIsWithdrawn(t *testing.T) {
 	relays := relaytest.Start(t, 3, relaytest.Options{})
 	alice, bob, carol := createTestDevice(t, relays, 0), createTestDevice(t, relays, 1), createTestDevice(t, relays, 1)
 	group, err := alice.CreateGroup("Hiking")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	getLink := func(groupID string) string {
 		link, err := alice.GetInviteLink(groupID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return link
 	}
 	expectJoin := func(joiner *testDevice, link string, expectedMemberCount int, expectsContact bool) {
 		t.Helper()
 		_, err := joiner.Join(t.Context(), link)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		exchangeMail(alice, joiner)
 		stored, _ := alice.GetGroup(group.ID)
 		if _, err := joiner.GetContact(alice.Fingerprint()); len(stored.Members) != expectedMemberCount || (err == nil) != expectsContact {
@@ -167,15 +169,15 @@ func TestInviteLinkAdmitsUntilItIsWithdrawn(t *testing.T) {
 	groupLink := getLink(group.ID)
 	expectJoin(bob, groupLink, 2, true)
 	_, err = alice.RemoveGroupMember(t.Context(), group.ID, bob.Fingerprint())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectJoin(bob, groupLink, 1, true)
 
 	withdrawn := getLink("")
-	requireNoError(t, alice.WithdrawInviteLink(""))
+	require.NoError(t, alice.WithdrawInviteLink(""))
 	expectJoin(carol, withdrawn, 1, false)
 	retired := getLink("")
 	_, err = alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, RetireLocator: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectJoin(carol, retired, 1, false)
 	expectJoin(carol, getLink(""), 1, true)
 	carol.sendText(alice, "joined", types.MessageStateSubmitted)
@@ -185,7 +187,7 @@ func TestInviteLinkAdmitsUntilItIsWithdrawn(t *testing.T) {
 func TestLargeMailIsStoredOnceForTwoAddresses(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	_, err := bob.AddAddress(t.Context(), relays.Domain(2))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.importDevice(bob)
 	data := make([]byte, 1<<20)
 	_, _ = rand.Read(data)
@@ -243,7 +245,7 @@ func TestOnlineDeviceSubmitsOverItsIMAPConnection(t *testing.T) {
 		}
 	}
 	_, err := alice.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntil("the message is submitted", func() bool { return len(listEvents[types.MessageSubmitted](alice)) > 0 })
 	if bob.syncAndExpectInbox("1"); tunneledCount.Load() != 3 {
 		t.Errorf("%d mails went through the tunnel, expected 3", tunneledCount.Load())
@@ -257,8 +259,8 @@ func TestRunReportsWhatAnotherProcessStores(t *testing.T) {
 	// The mail is handed over directly, so that Run cannot fetch it itself.
 	raw, err := pgpmime.Encrypt(alice.Identity, alice.getCertificate(), []*cert.Certificate{bob.getCertificate()},
 		pgpmime.Message{From: alice.getFirstLogin().Address, MessageID: "a", Date: time.Now(), Text: "1"})
-	requireNoError(t, err)
-	requireNoError(t, other.receiveBatch(t.Context(), "other@relay2.test", 1, []fetch.Message{{UID: 1, Raw: raw}}))
+	require.NoError(t, err)
+	require.NoError(t, other.receiveBatch(t.Context(), "other@relay2.test", 1, []fetch.Message{{UID: 1, Raw: raw}}))
 	bob.relays.WaitUntil("Run has reported the message", func() bool { return len(listEvents[types.MessageStored](bob)) > 0 })
 	alice.sendText(bob, "2", types.MessageStateSubmitted)
 	bob.relays.WaitUntil("Run has reported its own", func() bool { return len(listEvents[types.MessageStored](bob)) > 1 })

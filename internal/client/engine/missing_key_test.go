@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/outgoing"
@@ -13,9 +15,9 @@ import (
 )
 
 func (d *testDevice) addMemberWithoutKey(groupID string, member *testDevice) {
-	requireNoError(d.t, d.Store.Update(d.t.Context(), func(tx *store.Tx) error {
+	require.NoError(d.t, d.Store.Update(d.t.Context(), func(tx *store.Tx) error {
 		state, err := chat.RequireGroup(tx, groupID)
-		requireNoError(d.t, err)
+		require.NoError(d.t, err)
 		state.SetMember(member.Fingerprint(), false, d.Clock.Now())
 		state.FindMember(member.Fingerprint()).Address = member.getFirstLogin().Address
 		return tx.PutGroup(state)
@@ -48,22 +50,22 @@ func TestSiblingSendsToAMemberWhomTheRelayHasDeferred(t *testing.T) {
 	syncInTurn(phone, alice)
 	alice.relays.Stop(0)
 	queued, err := alice.SendDraft(t.Context(), types.Draft{Group: group.ID, Text: "2"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.relays.Restart(0)
 	mail, err := profile.Read(alice.Profile, func(tx *store.Tx) (outgoing.Mail, error) {
 		row, _, err := tx.GetMessage(queued.ID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err := alice.Compose(tx, row, false)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content.Headers[chat.HeaderDeliveryIDs] = "1"
 		return alice.Outgoing.NewMail(tx, content)
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, recipient := range []*testDevice{alice, bob} {
 		mail.AddRecipient(recipient.getCertificate(), recipient.getCertificate().RelayList().Addresses)
 	}
 	_, _, err = alice.Outgoing.SubmitMail(t.Context(), mail)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncInTurn(phone, phone)
 	alice.relays.WaitUntilSettled()
 	syncInTurn(carol)
@@ -79,7 +81,7 @@ func TestSiblingSendsNoExpiredMessageToAMemberWhoseKeyTheSenderLacked(t *testing
 		t.Run(absence.String(), func(t *testing.T) {
 			group, alice, bob, _ := startGroup(t)
 			laptop, erin := bob.linkSibling(), createTestDevice(t, alice.relays, 2)
-			requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour))
+			require.NoError(t, bob.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour))
 			syncInTurn(laptop, bob)
 			bob.addMemberWithoutKey(group.ID, erin)
 			bob.sendDraft(types.Draft{Group: group.ID, Text: "2"})

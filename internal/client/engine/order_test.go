@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"example.org/vostok/client/types"
@@ -53,10 +54,10 @@ func TestAnswerFollowsItsQuestion(t *testing.T) {
 func TestAmendmentsApplyAfterAClockCorrection(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	message, err := alice.Send(t.Context(), bob.Fingerprint(), "7")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index, device := range []*testDevice{alice.openWithClockOffset(2 * time.Hour), alice} {
 		text := fmt.Sprint(8 + index)
-		requireNoError(t, errors.Join(device.EditMessage(t.Context(), message.ID, text), device.ReactToMessage(t.Context(), message.ID, text)))
+		require.NoError(t, errors.Join(device.EditMessage(t.Context(), message.ID, text), device.ReactToMessage(t.Context(), message.ID, text)))
 	}
 	bob.syncAndExpectInbox("9")
 	if message, err = alice.GetMessage(message.ID); err != nil || message.Reactions[alice.Fingerprint()] != "9" {
@@ -108,7 +109,7 @@ func TestStampsOrderAChatUnderAnyClocksAndArrival(t *testing.T) {
 	offsets := []time.Duration{-365 * 24 * time.Hour, -90 * time.Minute, 0, 5 * time.Minute, 365 * 24 * time.Hour}
 	rapid.Check(t, func(rt *rapid.T) {
 		d, start := seedOfflineDevice(rt, t.TempDir(), users...), time.Now().Add(-time.Minute)
-		defer func() { requireNoError(rt, d.Close()) }()
+		defer func() { require.NoError(rt, d.Close()) }()
 		var mails [][]byte
 		var expected []string
 		stamps := map[string]int64{}
@@ -155,7 +156,7 @@ func TestDeletionThatOvertakesAMessageDoesNotMoveItsAnswer(t *testing.T) {
 			receiveAt(50, "deletion", "3", "1")
 		}
 		if receiveAt(2, "2", "1", ""); isFromSibling {
-			requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
+			require.NoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
 				return d.Chat.InsertMessage(tx, &store.Message{
 					Kind: store.KindTombstone, MessageID: "1", Contact: bob.Certificate.Fingerprint(), Group: "abcdefghijk",
 					State: types.MessageStateReceived, SentAt: start.Add(50 * time.Minute), StoredAt: time.Now(),

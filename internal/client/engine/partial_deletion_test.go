@@ -5,13 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 )
 
 // runComparison syncs both devices until a comparison, and the mail that it causes, has ended.
 func runComparison(first, second *testDevice) {
-	requireNoError(first.t, first.Store.Update(first.t.Context(), first.Siblings.RequestComparison))
+	require.NoError(first.t, first.Store.Update(first.t.Context(), first.Siblings.RequestComparison))
 	for range 4 {
 		syncInTurn(first, second)
 	}
@@ -30,7 +32,7 @@ func TestContactDeletionCoversMessagesThatTheDeviceLacked(t *testing.T) {
 			syncInTurn(laptop)
 			phone := laptop.restoreFrom(backup, true)
 			syncInTurn([]*testDevice{phone, laptop, phone, laptop}[:syncCount]...)
-			requireNoError(t, phone.DeleteContact(bob.Fingerprint()))
+			require.NoError(t, phone.DeleteContact(bob.Fingerprint()))
 			runComparison(phone, laptop)
 			for _, device := range []*testDevice{phone, laptop} {
 				device.expectTexts()
@@ -46,12 +48,12 @@ func TestContactDeletionKeepsALaterMessageThatArrivesAsHistory(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			relays, laptop, bob := startChat(t, 2)
 			phone := laptop.linkSibling()
-			requireNoError(t, phone.openWithClockOffset(offsets[0]).DeleteContact(bob.Fingerprint()))
+			require.NoError(t, phone.openWithClockOffset(offsets[0]).DeleteContact(bob.Fingerprint()))
 			syncInTurn(phone, laptop, phone)
 			relays.Clock().Jump(time.Minute)
 			// This is the state after a relay has lost the mail that only the laptop had fetched.
 			now := relays.Clock().Now().Add(offsets[1])
-			requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
+			require.NoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
 				return laptop.InsertMessage(tx, &store.Message{Contact: bob.Fingerprint(), MessageID: "1@localhost", State: types.MessageStateReceived, SentAt: now, StoredAt: now, Text: "1"}, nil)
 			}))
 			runComparison(phone, laptop.openWithClockOffset(time.Minute+offsets[1]))
@@ -69,7 +71,7 @@ func TestOnlyALaterGroupMessageUndoesAContactDeletion(t *testing.T) {
 			phone := laptop.linkSibling()
 			alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			syncInTurn(laptop)
-			requireNoError(t, laptop.DeleteContact(alice.Fingerprint()))
+			require.NoError(t, laptop.DeleteContact(alice.Fingerprint()))
 			syncInTurn(laptop)
 			if alice.relays.Clock().Jump(time.Minute); hasLaterMessage {
 				alice.sendDraft(types.Draft{Group: group.ID, Text: "3"})

@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/store"
@@ -15,7 +17,7 @@ import (
 // copyProfile closes d, and opens its directory and a copy of that.
 func (d *testDevice) copyProfile() (original, copied *testDevice) {
 	copied = &testDevice{t: d.t, relays: d.relays, directory: d.t.TempDir()}
-	requireNoError(d.t, errors.Join(d.Close(), os.CopyFS(copied.directory, os.DirFS(d.directory))))
+	require.NoError(d.t, errors.Join(d.Close(), os.CopyFS(copied.directory, os.DirFS(d.directory))))
 	return d.openSameProfile(), copied.openSameProfile()
 }
 
@@ -43,7 +45,7 @@ func TestCopiesOfAProfileBecomeSiblings(t *testing.T) {
 		device.expectDeviceCount(2)
 	}
 	_, err := copied.RemoveDevice(t.Context(), string(original.GetDeviceID()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if err := original.Sync(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
 		t.Errorf("Sync of the removed copy = %v, expected ErrDeviceRemoved", err)
 	}
@@ -70,7 +72,7 @@ func TestCopyGetsMailThatTheOriginalHasAcknowledged(t *testing.T) {
 func TestRolledBackProfileStaysOneDevice(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	link, err := bob.GetInviteLink("")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	lost, rolledBack := bob.copyProfile()
 	otherProcess := rolledBack.openSameProfile()
 	alice.sendText(lost, "1", types.MessageStateSubmitted)
@@ -89,7 +91,7 @@ func TestResetCursorIsNoSignOfACopy(t *testing.T) {
 	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	syncInTurn(bob)
 	owner := bob.getFirstLogin().Address
-	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return resetMailboxProgress(tx, owner) }))
+	require.NoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return resetMailboxProgress(tx, owner) }))
 	if syncInTurn(bob, bob); bob.GetDeviceID() != bob.DeviceID {
 		t.Errorf("GetDeviceID = %s, expected %s", bob.GetDeviceID(), bob.DeviceID)
 	}
@@ -129,7 +131,7 @@ func TestCursorThatAnEarlierReleaseResetCausesNoWarning(t *testing.T) {
 	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	syncInTurn(bob)
 	owner, options := bob.getFirstLogin().Address, bob.buildOptions()
-	requireNoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.ResetMailboxProgress(owner) }))
+	require.NoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.ResetMailboxProgress(owner) }))
 	var warnings bytes.Buffer
 	options.Logger = slog.New(slog.NewTextHandler(&warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	syncInTurn(bob.adoptClient(Open(bob.directory, options)), bob)
@@ -236,7 +238,7 @@ func TestRestoreRevivesNoRemovedCopy(t *testing.T) {
 	backup := bob.writeBackup()
 	original, copied := bob.splitProfile(alice, true)
 	_, err := original.RemoveDevice(t.Context(), string(copied.GetDeviceID()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncInTurn(original.restoreFrom(backup, false))
 	copied.expectRemoval(true)
 	original.expectRemoval(true)
@@ -252,7 +254,7 @@ func TestRestoreRemovesTheSurvivorOfAMutualRemoval(t *testing.T) {
 			backup := phone.writeBackup()
 			_, laptopErr := laptop.Devices.RemoveDevice(t.Context(), string(phone.GetDeviceID()))
 			_, phoneErr := phone.Devices.RemoveDevice(t.Context(), string(laptop.GetDeviceID()))
-			requireNoError(t, errors.Join(laptopErr, phoneErr))
+			require.NoError(t, errors.Join(laptopErr, phoneErr))
 			if syncInTurn(phone); isRolledBack {
 				lost, rolledBack := phone.copyProfile()
 				alice.sendText(lost, "1", types.MessageStateSubmitted)
@@ -272,7 +274,7 @@ func removeDeviceDuringASplit(t *testing.T, isCopyFirst bool) (original, copied 
 	original, copied = bob.splitProfile(alice, isCopyFirst)
 	// The method of the service reads no account record first.
 	_, err := phone.Devices.RemoveDevice(t.Context(), string(id))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncInTurn(phone)
 	return original, copied
 }

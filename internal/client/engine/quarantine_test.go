@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
@@ -23,7 +25,7 @@ func (d *offlineDevice) buildEntity(sender certtest.User, entity string) []byte 
 	d.t.Helper()
 	content := append(pgpmime.AppendAutocryptHeader(nil, sender.Address, sender.Certificate.Bytes()), entity...)
 	signature, err := sender.Identity.SignMessage(content, []*cert.Certificate{d.user.Certificate}, time.Now())
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return d.encryptPackets(slices.Concat(pgpmime.NewLiteralPacket(content), signature))
 }
 
@@ -37,42 +39,42 @@ func TestDateOutOfRangeBreaksNeitherFetchNorJSON(t *testing.T) {
 			d.buildEntity(stranger, "In-Reply-To: <a@b>\nContent-Disposition: reaction\nDate: "+date+"\n\n+"))
 		d.expectHistory("edited/+")
 		// Earlier releases stored such a date.
-		requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
+		require.NoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
 			_, _, err := tx.InsertMessage(store.Message{MessageID: "old@b", SentAt: time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)})
 			return err
 		}))
 		messages, err := d.ListMessages(types.MessageQuery{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = json.Marshal(messages)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 }
 
 func TestMailThatCannotBeStoredIsKeptAndBlocksNoOther(t *testing.T) {
 	peer, directory := certtest.NewUser(t, "peer@relay.test"), t.TempDir()
 	d := seedOfflineDevice(t, directory, peer)
-	defer func() { requireNoError(t, d.Close()) }()
+	defer func() { require.NoError(t, d.Close()) }()
 	database, err := sql.Open("sqlite", store.GetDatabasePath(directory))
-	requireNoError(t, err)
-	defer func() { requireNoError(t, database.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, database.Close()) }()
 	_, err = database.ExecContext(t.Context(), "CREATE TRIGGER refuse_file BEFORE INSERT ON attachments BEGIN SELECT RAISE(ABORT, 'refused'); END")
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	refused := d.buildChat(peer, peer.Certificate, pgpmime.Message{Text: "refused", Attachments: []pgpmime.Attachment{{FileName: "a"}}})
 	unparsable := d.buildEntity(peer, "Content-Type: multipart/mixed; boundary=b\n\n"+strings.Repeat("--b\n\ntext\n", 300)+"--b--\n")
 	d.receiveMail(d.buildEntity(peer, "\nfirst"), refused, unparsable, d.buildEntity(peer, "\nlast"))
 	var keptCount int
-	requireNoError(t, database.QueryRowContext(t.Context(), "SELECT count(*) FROM unverified_mail WHERE raw IN (?, ?)", refused, unparsable).Scan(&keptCount))
+	require.NoError(t, database.QueryRowContext(t.Context(), "SELECT count(*) FROM unverified_mail WHERE raw IN (?, ?)", refused, unparsable).Scan(&keptCount))
 	if texts := d.joinTexts(); texts != "first,last" || keptCount != 2 {
 		t.Errorf("messages are %q and %d mails are kept, expected first,last and 2", texts, keptCount)
 	}
 
 	// A failure of the database is not the fault of the mail.
 	_, err = database.ExecContext(t.Context(), "DROP TABLE attachments")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	receiveErr := d.receiveBatch(t.Context(), d.user.Address, 1, []fetch.Message{{UID: 5, Raw: refused}})
 	lastUID, err := profile.Read(d.Profile, func(tx *store.Tx) (uint32, error) { return getLastStoredUID(tx, d.user.Address, 1) })
-	if requireNoError(t, err); receiveErr == nil || lastUID != 4 {
+	if require.NoError(t, err); receiveErr == nil || lastUID != 4 {
 		t.Errorf("receiveBatch returned %v with the cursor at %d, expected an error and 4", receiveErr, lastUID)
 	}
 }
@@ -81,15 +83,15 @@ func TestLargeMailsWithEqualEndsAreBothStored(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	login := bob.getFirstLogin()
 	session, err := fetch.Dial(t.Context(), bob.Network, login.Address, login.Password)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer session.Close()
 	for _, text := range []string{"1", "2"} {
 		raw, err := pgpmime.Encrypt(alice.Identity, alice.getCertificate(), []*cert.Certificate{bob.getCertificate()}, pgpmime.Message{
 			From: alice.getFirstLogin().Address, MessageID: pgpmime.NewMessageID(), Date: time.Now(), Text: text,
 			Attachments: []pgpmime.Attachment{{FileName: "a", Data: make([]byte, 300_000)}},
 		})
-		requireNoError(t, err)
-		requireNoError(t, session.Append(t.Context(), append(raw, bytes.Repeat([]byte("disclaimer\r\n"), 200)...)))
+		require.NoError(t, err)
+		require.NoError(t, session.Append(t.Context(), append(raw, bytes.Repeat([]byte("disclaimer\r\n"), 200)...)))
 	}
 	bob.syncAndExpectInbox("1", "2")
 }

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/group"
@@ -16,14 +18,14 @@ func TestOmissionByVostokRemovesNobody(t *testing.T) {
 	for name, hasMissedMessage := range map[string]bool{"quiet group": false, "missed message": true} {
 		t.Run(name, func(t *testing.T) {
 			created, omitted, bob, sender := startGroup(t)
-			requireNoError(t, sender.Store.Update(t.Context(), func(tx *store.Tx) error {
+			require.NoError(t, sender.Store.Update(t.Context(), func(tx *store.Tx) error {
 				state, err := chat.RequireGroup(tx, created.ID)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				state.Members = slices.DeleteFunc(state.Members, func(member group.Member) bool { return member.Fingerprint == omitted.Fingerprint() })
 				if hasMissedMessage {
 					now := sender.Clock.Now().Add(time.Hour)
 					err = sender.InsertMessage(tx, &store.Message{Group: created.ID, Contact: omitted.Fingerprint(), MessageID: "missed@localhost", Text: "missed", SentAt: now, StoredAt: now}, nil)
-					requireNoError(t, err)
+					require.NoError(t, err)
 				}
 				return tx.PutGroup(state)
 			}))
@@ -67,9 +69,9 @@ func keepsRemovedMemberAfterAbsence(t *testing.T, deletesNotice, isSenderTheCrea
 	syncInTurn(sender, bob)
 	if deletesNotice {
 		messages, err := sender.ListMessages(types.MessageQuery{Group: created.ID})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = sender.DeleteMessage(t.Context(), messages[len(messages)-1].ID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		syncInTurn(sender, bob)
 	}
 	sender.relays.Clock().Jump(61 * 24 * time.Hour)
@@ -100,13 +102,13 @@ func TestDeletedNoticeHidesNoRemovalFromAnAbsentMember(t *testing.T) {
 func TestMessageWithoutReferencesExpelsNoMemberOfAQuietGroup(t *testing.T) {
 	created, omitted, bob, sender := startGroup(t)
 	messages, err := sender.ListMessages(types.MessageQuery{Group: created.ID})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = sender.DeleteMessage(t.Context(), messages[0].ID)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncInTurn(sender, bob)
-	requireNoError(t, sender.Store.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, sender.Store.Update(t.Context(), func(tx *store.Tx) error {
 		state, err := chat.RequireGroup(tx, created.ID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		state.Members = slices.DeleteFunc(state.Members, func(member group.Member) bool { return member.Fingerprint == omitted.Fingerprint() })
 		return tx.PutGroup(state)
 	}))
@@ -128,7 +130,7 @@ func TestBlockedRemoverHidesNoRemovalFromAnAbsentMember(t *testing.T) {
 	remover.relays.WaitUntilSettled()
 	syncInTurn(bob, sender)
 	backup := bob.writeBackup()
-	requireNoError(t, sender.Block(remover.Fingerprint()))
+	require.NoError(t, sender.Block(remover.Fingerprint()))
 	remover.requireGroup(remover.RemoveGroupMember(t.Context(), created.ID, removed.Fingerprint()))
 	remover.relays.WaitUntilSettled()
 	syncInTurn(remover, sender, bob)

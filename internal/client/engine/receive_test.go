@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"example.org/vostok/client/types"
@@ -34,20 +35,13 @@ const offlineDevicePassword = "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"
 // offlineDevice is a Client without relays, to which tests hand mail directly.
 type offlineDevice struct {
 	*Client
-	t       certtest.Failer
+	t       testingT
 	user    certtest.User
 	lastUID uint32
 	events  []types.Event
 }
 
-func requireNoError(t certtest.Failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func seedOfflineDevice(t certtest.Failer, directory string, contacts ...certtest.User) *offlineDevice {
+func seedOfflineDevice(t testingT, directory string, contacts ...certtest.User) *offlineDevice {
 	t.Helper()
 	d := &offlineDevice{t: t, user: certtest.NewUser(t, "owner@relay1.test")}
 	content := SeedProfile{
@@ -63,14 +57,14 @@ func seedOfflineDevice(t certtest.Failer, directory string, contacts ...certtest
 	}
 	var err error
 	d.Client, err = Seed(directory, content, types.Options{OnEvent: func(event types.Event) { d.events = append(d.events, event) }})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return d
 }
 
 func newOfflineDevice(t testing.TB, contacts ...certtest.User) *offlineDevice {
 	t.Helper()
 	d := seedOfflineDevice(t, t.TempDir(), contacts...)
-	t.Cleanup(func() { requireNoError(t, d.Close()) })
+	t.Cleanup(func() { require.NoError(t, d.Close()) })
 	return d
 }
 
@@ -81,7 +75,7 @@ func (d *offlineDevice) receiveMail(mails ...[]byte) {
 		d.lastUID++
 		batch = append(batch, fetch.Message{UID: d.lastUID, Raw: raw})
 	}
-	requireNoError(d.t, d.receiveBatch(context.Background(), d.user.Address, 1, batch))
+	require.NoError(d.t, d.receiveBatch(context.Background(), d.user.Address, 1, batch))
 }
 
 func (d *offlineDevice) buildChat(sender certtest.User, certificate *cert.Certificate, message pgpmime.Message) []byte {
@@ -91,7 +85,7 @@ func (d *offlineDevice) buildChat(sender certtest.User, certificate *cert.Certif
 		message.MessageID = pgpmime.NewMessageID()
 	}
 	raw, err := pgpmime.Encrypt(sender.Identity, certificate, []*cert.Certificate{d.user.Certificate}, message)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return raw
 }
 
@@ -99,12 +93,12 @@ func (d *offlineDevice) buildUpdate(certificate *cert.Certificate) []byte {
 	d.t.Helper()
 	const from = "keyupdate@relay.test"
 	sessionKey, err := keyupdate.NewSessionKey(rand.Reader)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	payloads, err := keyupdate.BuildPayloads(sessionKey, certificate, from, rand.Reader)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	recipient := keyupdate.Contact{Certificate: d.user.Certificate.Bytes(), Addresses: []profile.Address{d.user.Address}}
 	chunks, _, err := keyupdate.BuildChunks(sessionKey, []keyupdate.Contact{recipient}, time.Now(), rand.Reader)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return keyupdate.Assemble(from, pgpmime.NewMessageID(), time.Now(), [][]byte{chunks[0].Recipients[0].KeyPacket}, payloads.V2)
 }
 
@@ -118,21 +112,21 @@ func (d *offlineDevice) importCards(cards ...vcard.Card) types.ImportResult {
 		file = append(file, vcard.Format(card)...)
 	}
 	result, err := d.ImportContacts(bytes.NewReader(file))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return result
 }
 
 func (d *offlineDevice) mustGetContact(user certtest.User) types.Contact {
 	d.t.Helper()
 	contact, err := d.GetContact(user.Identity.Fingerprint())
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return contact
 }
 
 func (d *offlineDevice) joinTexts() string {
 	d.t.Helper()
 	messages, err := d.ListMessages(types.MessageQuery{})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	var texts []string
 	for _, message := range messages {
 		texts = append(texts, message.Text)
@@ -145,9 +139,9 @@ func TestStoredRelayListNeverRegresses(t *testing.T) {
 	peer, gossiper := certtest.NewUser(t, "peer@relay.test"), certtest.NewUser(t, "gossiper@relay.test")
 	rapid.Check(t, func(t *rapid.T) {
 		directory, err := os.MkdirTemp(parent, "")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		d := seedOfflineDevice(t, directory)
-		defer func() { requireNoError(t, d.Close()) }()
+		defer func() { require.NoError(t, d.Close()) }()
 
 		var expected cert.RelayList
 		isContact := false
@@ -209,7 +203,7 @@ func TestMessageIsStoredOncePerSender(t *testing.T) {
 
 	d.Clock.Jump(time.Hour)
 	for uidValidity := range uint32(2) {
-		requireNoError(t, d.receiveBatch(t.Context(), d.user.Address, uidValidity+1, []fetch.Message{{UID: 2, Raw: original}}))
+		require.NoError(t, d.receiveBatch(t.Context(), d.user.Address, uidValidity+1, []fetch.Message{{UID: 2, Raw: original}}))
 	}
 	if texts := d.joinTexts(); texts != "second,first" || !d.mustGetContact(first).LastSeen.Equal(lastSeen) {
 		t.Errorf("messages = %q, contact = %+v", texts, d.mustGetContact(first))
@@ -220,13 +214,13 @@ func TestBlockingDiscardsMessagesButMergesRelayList(t *testing.T) {
 	peer := certtest.NewUser(t, "peer@old.test")
 	d := newOfflineDevice(t, peer)
 	fingerprint := peer.Identity.Fingerprint()
-	requireNoError(t, d.Block(fingerprint))
+	require.NoError(t, d.Block(fingerprint))
 	moved := peer.Certify(t, certtest.InitialVersion+1, "peer@new.test")
 	d.receiveMail(d.buildChat(peer, moved, pgpmime.Message{Text: "blocked"}))
 	if _, err := d.QueueDraft(t.Context(), types.Draft{Contact: fingerprint, Text: "reply"}); !errors.Is(err, chat.ErrContactBlocked) {
 		t.Errorf("QueueDraft returned %v", err)
 	}
-	requireNoError(t, d.Unblock(fingerprint))
+	require.NoError(t, d.Unblock(fingerprint))
 	d.receiveMail(d.buildChat(peer, peer.Certificate, pgpmime.Message{Text: "unblocked"}))
 	if contact := d.mustGetContact(peer); d.joinTexts() != "unblocked" || contact.Addresses[0] != "peer@new.test" {
 		t.Errorf("messages = %q, contact = %+v", d.joinTexts(), contact)
@@ -254,7 +248,7 @@ func TestContactSyncIsAcceptedOnlyFromOwnKey(t *testing.T) {
 	peer := certtest.NewUser(t, "peer@relay.test")
 	d := newOfflineDevice(t, peer)
 	encoded, err := json.Marshal([]outgoing.SyncedContact{{Certificate: peer.Certificate.Bytes(), Blocked: true, BlockRevision: 1}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	d.receiveMail(d.buildContactSync(stranger, encoded))
 	if d.mustGetContact(peer).Blocked {
 		t.Error("a stranger blocked a contact")
@@ -276,7 +270,7 @@ func FuzzContactSync(f *testing.F) {
 	peer := certtest.NewUser(f, "peer@relay.test")
 	d := newOfflineDevice(f, peer)
 	encoded, err := json.Marshal([]outgoing.SyncedContact{{Certificate: peer.Certify(f, certtest.InitialVersion-1, "old@relay.test").Bytes(), Address: "x@relay.test"}})
-	requireNoError(f, err)
+	require.NoError(f, err)
 	for _, seed := range [][]byte{encoded, []byte("[{}]"), []byte("{")} {
 		f.Add(seed)
 	}
@@ -287,4 +281,10 @@ func FuzzContactSync(f *testing.F) {
 			t.Errorf("contact = %+v", contact)
 		}
 	})
+}
+
+// testingT is the part of testing.TB and rapid.T that an offlineDevice uses.
+type testingT interface {
+	certtest.Failer
+	require.TestingT
 }

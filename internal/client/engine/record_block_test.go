@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
@@ -17,10 +19,10 @@ func TestBlockInTheAccountRecordDoesNotApplyToWaitingMail(t *testing.T) {
 			_, alice, bob := startChat(t, 2)
 			bob.importDevice(alice)
 			if wasBlocked {
-				requireNoError(t, alice.Block(bob.Fingerprint()))
+				require.NoError(t, alice.Block(bob.Fingerprint()))
 			}
 			bob.sendText(alice, "1", types.MessageStateSubmitted)
-			requireNoError(t, alice.Records.UpdateAccount(t.Context(), func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
+			require.NoError(t, alice.Records.UpdateAccount(t.Context(), func(_ *store.Tx, stored *announce.Account, _ time.Time) error {
 				stored.State.PutBlocks([]account.Block{{Contact: bob.Fingerprint(), Revision: 1 << 62, IsBlocked: !wasBlocked}})
 				return nil
 			}))
@@ -43,7 +45,7 @@ func TestBlockInTheAccountRecordReachesTheAddressBook(t *testing.T) {
 				bob.sendText(alice, "1", types.MessageStateSubmitted)
 				alice.waitForInbox("1")
 			}
-			requireNoError(t, alice.Records.UpdateAccount(t.Context(), func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
+			require.NoError(t, alice.Records.UpdateAccount(t.Context(), func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
 				tx.NotifyWatcher()
 				stored.State.PutBlocks([]account.Block{{Contact: bob.Fingerprint(), Revision: 1 << 62, IsBlocked: true}})
 				return nil

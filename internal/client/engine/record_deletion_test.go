@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
@@ -13,13 +15,13 @@ import (
 func TestDeletionInTheAccountRecordEndsWithAMessageOrANewDevice(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	relays.Clock().Jump(time.Minute)
-	requireNoError(t, alice.Records.UpdateAccount(t.Context(), func(_ *store.Tx, stored *announce.Account, now time.Time) error {
+	require.NoError(t, alice.Records.UpdateAccount(t.Context(), func(_ *store.Tx, stored *announce.Account, now time.Time) error {
 		stored.State.Merge(&account.State{Deletions: []account.Block{{Contact: bob.Fingerprint(), Revision: now.UnixMilli(), IsBlocked: true}}})
 		return nil
 	}))
 	relays.Clock().Jump(time.Minute)
 	requireDeletion := func(description string, device *testDevice, expected bool) {
-		requireNoError(t, device.Store.View(t.Context(), func(tx *store.Tx) error {
+		require.NoError(t, device.Store.View(t.Context(), func(tx *store.Tx) error {
 			return device.Records.ScanContactsWithExclusions(tx, func(contact store.Contact) error {
 				if contact.IsDeleted() != expected {
 					t.Errorf("%s: IsDeleted is %t, expected %t", description, contact.IsDeleted(), expected)

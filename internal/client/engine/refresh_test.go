@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/profile"
@@ -27,15 +29,15 @@ func (d *testDevice) restoreBackup(keepsOriginal bool) *testDevice {
 func (d *testDevice) writeBackup() (path string) {
 	d.t.Helper()
 	path = filepath.Join(d.t.TempDir(), "backup")
-	requireNoError(d.t, d.Backup(d.t.Context(), path, "passphrase"))
+	require.NoError(d.t, d.Backup(d.t.Context(), path, "passphrase"))
 	return path
 }
 
 func (d *testDevice) restoreFrom(path string, keepsOriginal bool) *testDevice {
 	d.t.Helper()
 	backup, err := os.Open(path)
-	requireNoError(d.t, err)
-	defer func() { requireNoError(d.t, backup.Close()) }()
+	require.NoError(d.t, err)
+	defer func() { require.NoError(d.t, backup.Close()) }()
 	restored := &testDevice{t: d.t, relays: d.relays, directory: d.t.TempDir()}
 	options := types.RestoreOptions{Passphrase: "passphrase", KeepOriginal: keepsOriginal}
 	return restored.adoptClient(Restore(d.t.Context(), restored.directory, backup, options, restored.buildOptions()))
@@ -72,17 +74,17 @@ func TestQueueIsSubmittedOnlyAfterTheWaitingMailIsRead(t *testing.T) {
 		"at the start of Run": (*testDevice).startRun,
 		"before Run has reconnected": func(d *testDevice) {
 			_, err := d.submitMessages(d.t.Context())
-			requireNoError(d.t, err)
+			require.NoError(d.t, err)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			relays, laptop, bob := startChat(t, 2)
 			phone := laptop.linkSibling()
-			requireNoError(t, laptop.Block(bob.Fingerprint()))
+			require.NoError(t, laptop.Block(bob.Fingerprint()))
 			syncDevices(laptop)
 			relays.WaitUntilSettled()
 			_, err := phone.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			submitQueue(phone)
 			phone.waitUntilQueueIsEmpty()
 			bob.syncAndExpectInbox()
@@ -94,9 +96,9 @@ func TestRunOfARemovedDeviceSubmitsNothing(t *testing.T) {
 	_, laptop, bob := startChat(t, 2)
 	phone := laptop.linkSibling()
 	_, err := laptop.RemoveDevice(t.Context(), "sibling")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = phone.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := phone.submitMessages(t.Context()); !errors.Is(err, devices.ErrDeviceRemoved) {
 		t.Errorf("submitMessages returned %v, expected ErrDeviceRemoved", err)
 	}
@@ -108,9 +110,9 @@ func TestTimerChangeReachesAMemberWhoseAdditionWaits(t *testing.T) {
 	dave := createTestDevice(t, alice.relays, 0)
 	alice.importDevice(dave)
 	_, err := alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.relays.WaitUntilSettled()
-	requireNoError(t, bob.openSameProfile().SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour))
+	require.NoError(t, bob.openSameProfile().SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour))
 	alice.relays.WaitUntilSettled()
 	if syncDevices(dave); !slices.Contains(dave.listInbox(), "Messages now disappear after 1h0m0s.") {
 		t.Errorf("the new member's inbox is %q, expected the change of the timer", dave.listInbox())
@@ -162,12 +164,12 @@ func TestRunReadsBeforeItSubmitsAfterAChangeOfNetwork(t *testing.T) {
 			})
 			phone.adoptClient(Open(phone.directory, options)).startRun()
 			hasChanged.Store(true)
-			requireNoError(t, laptop.Block(bob.Fingerprint()))
+			require.NoError(t, laptop.Block(bob.Fingerprint()))
 			syncDevices(laptop)
 			relays.WaitUntilSettled()
 			// A mail of this size does not use the IMAP connection.
 			_, err := phone.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), File: &types.File{Name: "a", Data: make([]byte, 100_000)}})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			phone.waitUntilQueueIsEmpty()
 			bob.syncAndExpectInbox()
 		})

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/relay"
@@ -76,7 +78,7 @@ func TestBareMoveReplacesADeadAddressWithARememberedPartner(t *testing.T) {
 	t.Parallel()
 	relays, alice := startWithPartners(t, 3, "relay2.test", "relay3.test")
 	added, err := alice.AddSuggestedAddress(t.Context())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if result, err := alice.ReplaceAddresses(t.Context(), "", types.MoveOptions{}); err == nil {
 		t.Fatalf("ReplaceAddresses = %+v with two working relays, expected an error", result)
 	}
@@ -128,7 +130,7 @@ func TestRelaysAreListedWithCapacityAndClosingDateAlsoAfterTheOwnHasDied(t *test
 	expected := []string{"relay1.test current  0 closing", "relay2.test suggestion relay1.test 7", "relay3.test partner relay1.test unreachable", "relay4.test public  9"}
 	for range 2 {
 		listed, err := alice.ListRelays(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var rows []string
 		for _, relay := range listed {
 			row := fmt.Sprintf("%s %s %s unreachable", relay.Domain, relay.Source, relay.NamedBy)

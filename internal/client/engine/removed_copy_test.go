@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 )
 
@@ -13,7 +15,7 @@ func TestRemovedCopyDeletesNoMailOfTheOriginal(t *testing.T) {
 	sender, oldLogin := createTestDevice(t, relays, 1), bob.getFirstLogin()
 	sender.importDevice(bob) // The hold outlasts the test, so sender writes only to relay 1.
 	_, err := bob.AddAddress(t.Context(), relays.Domain(0))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	deliver := func(text string) {
 		lastUID := relays.GetLastCursor(oldLogin).UID
 		sender.sendText(bob, text, types.MessageStateSubmitted)
@@ -28,7 +30,7 @@ func TestRemovedCopyDeletesNoMailOfTheOriginal(t *testing.T) {
 	relays.Stop(0)
 	_ = original.Sync(t.Context()) // It reports the stopped relay.
 	_, err = original.RemoveDevice(t.Context(), string(copied.GetDeviceID()))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_ = original.Sync(t.Context())
 	deliver("3")
 	relays.Restart(0)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/devices"
 )
@@ -13,7 +15,7 @@ func TestRemovedDeviceNeitherJoinsNorFetches(t *testing.T) {
 	phone := laptop.linkSibling()
 	_, removeErr := laptop.RemoveDevice(t.Context(), string(phone.DeviceID))
 	link, err := bob.GetInviteLink("")
-	requireNoError(t, errors.Join(removeErr, err))
+	require.NoError(t, errors.Join(removeErr, err))
 	if _, err := phone.Join(t.Context(), link); !errors.Is(err, devices.ErrDeviceRemoved) {
 		t.Errorf("Join returned %v, expected ErrDeviceRemoved", err)
 	}

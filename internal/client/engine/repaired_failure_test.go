@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/relay"
 )
@@ -13,7 +15,7 @@ func TestBlockClearsAFailureThatASiblingHasRepaired(t *testing.T) {
 	phone := laptop.linkSibling()
 	request := relay.AccountRequest{Action: relay.AccountBan, Address: bob.getFirstLogin().Address.String()}
 	_, err := relays.Server(1).ManageAccount(t.Context(), request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	laptop.sendDraft(types.Draft{Contact: bob.Fingerprint(), Text: "1"})
 	relays.WaitUntil("the refusal", func() bool {
 		syncInTurn(laptop, phone)
@@ -21,13 +23,13 @@ func TestBlockClearsAFailureThatASiblingHasRepaired(t *testing.T) {
 	})
 	request.Action = relay.AccountResume
 	_, err = relays.Server(1).ManageAccount(t.Context(), request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Clock().Jump(15 * time.Minute)
 	bob.syncUntilInbox([]*testDevice{phone}, "1")
-	requireNoError(t, laptop.Block(bob.Fingerprint()))
+	require.NoError(t, laptop.Block(bob.Fingerprint()))
 	syncInTurn(laptop, phone, laptop)
 	messages, err := laptop.ListMessages(types.MessageQuery{Contact: bob.Fingerprint()})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if messages[0].State != types.MessageStateSubmitted {
 		t.Errorf("the delivered message is %s", messages[0].State)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/emersion/go-smtp"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
@@ -37,11 +38,11 @@ func startRelaysWithForeignServer(t *testing.T, session foreignSession) *relayte
 	t.Parallel()
 	return relaytest.Start(t, 3, relaytest.Options{EditNetworkFile: func(file *network.File, authority *testnet.Authority) {
 		certificatePEM, keyPEM, err := authority.Issue(file.Relays[0].Domain)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		socket, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		foreign := smtp.NewServer(smtp.BackendFunc(func(*smtp.Conn) (smtp.Session, error) { return session, nil }))
 		foreign.TLSConfig, foreign.ErrorLog = &tls.Config{Certificates: []tls.Certificate{certificate}}, log.New(io.Discard, "", 0)
 		go func() { _ = foreign.Serve(socket) }()
@@ -96,7 +97,7 @@ func (r replacement) isChatRepeated(t *testing.T) bool {
 	if r.senderRelayIndex == 0 {
 		former := returning.getFirstLogin().Address
 		if returning.moveTo(2); r.forgetsAddress {
-			requireNoError(t, returning.Drains.ForgetAddress(t.Context(), former.String()))
+			require.NoError(t, returning.Drains.ForgetAddress(t.Context(), former.String()))
 		}
 	}
 	returning.importDevice(bob)
@@ -162,7 +163,7 @@ func TestAnotherServerFailsNoMessageThatWasRead(t *testing.T) {
 	alice.moveTo(2)
 	alice.syncWhileReplaced()
 	messages, err := alice.ListMessages(types.MessageQuery{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if messages[0].State != types.MessageStateSubmitted {
 		t.Errorf("the message is %s", messages[0].State)
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
@@ -19,9 +21,9 @@ func TestRestoredDeviceKeepsTheMailOfAContactWhoWasUnblockedSince(t *testing.T) 
 	_, laptop, bob := startChat(t, 3)
 	laptop.moveTo(2)
 	bob.importDevice(laptop)
-	requireNoError(t, laptop.Block(bob.Fingerprint()))
+	require.NoError(t, laptop.Block(bob.Fingerprint()))
 	backup := laptop.writeBackup()
-	requireNoError(t, errors.Join(laptop.Unblock(bob.Fingerprint()), laptop.PublishContactChanges(t.Context())))
+	require.NoError(t, errors.Join(laptop.Unblock(bob.Fingerprint()), laptop.PublishContactChanges(t.Context())))
 	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	laptop.restoreFrom(backup, false).syncAndExpectInbox("1")
 }
@@ -29,7 +31,7 @@ func TestRestoredDeviceKeepsTheMailOfAContactWhoWasUnblockedSince(t *testing.T) 
 func TestHistoryBringsTheTimerOfADeletedContact(t *testing.T) {
 	_, laptop, bob := startChat(t, 2)
 	backup, target := laptop.writeBackup(), types.Chat{Contact: bob.Fingerprint()}
-	requireNoError(t, errors.Join(laptop.SetTimer(t.Context(), target, time.Hour), laptop.DeleteContact(target.Contact)))
+	require.NoError(t, errors.Join(laptop.SetTimer(t.Context(), target, time.Hour), laptop.DeleteContact(target.Contact)))
 	phone := laptop.restoreFrom(backup, true)
 	runComparison(phone, laptop)
 	expectChatTimer(t, phone.Client, target, time.Hour)
@@ -38,13 +40,13 @@ func TestHistoryBringsTheTimerOfADeletedContact(t *testing.T) {
 func TestRestoredDeviceShowsNoBlockedMailFromARelayWithoutCursors(t *testing.T) {
 	bob := certtest.NewUser(t, "bob@relay2.test")
 	d, unblockedAt := newOfflineDevice(t, bob), time.Now().Add(time.Hour)
-	requireNoError(t, d.Block(bob.Identity.Fingerprint()))
-	requireNoError(t, d.Records.UpdateAccount(t.Context(), func(tx *store.Tx, a *announce.Account, _ time.Time) error {
+	require.NoError(t, d.Block(bob.Identity.Fingerprint()))
+	require.NoError(t, d.Records.UpdateAccount(t.Context(), func(tx *store.Tx, a *announce.Account, _ time.Time) error {
 		a.State.Devices[0].LinkedAt = account.NewTimestamp(unblockedAt.Add(time.Hour))
 		a.State.PutBlocks([]account.Block{{Contact: bob.Identity.Fingerprint(), Revision: unblockedAt.UnixMilli()}})
 		return chat.MarkRestored(tx, d.GetDeviceID())
 	}))
-	requireNoError(t, d.receiveBatch(t.Context(), d.user.Address, 1, []fetch.Message{
+	require.NoError(t, d.receiveBatch(t.Context(), d.user.Address, 1, []fetch.Message{
 		{UID: 1, ArrivedAt: unblockedAt.Add(-time.Minute), Raw: d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: "1"})},
 		{UID: 2, ArrivedAt: unblockedAt, Raw: d.buildChat(bob, bob.Certificate, pgpmime.Message{Text: "2"})},
 	}))
@@ -57,7 +59,7 @@ func TestMessageReplacesADiscardFromHistoryAfterAnUnblock(t *testing.T) {
 	_, bob, laptop := startChat(t, 2)
 	laptop.importDevice(bob)
 	tablet, backup := laptop.linkSibling(), laptop.writeBackup()
-	requireNoError(t, laptop.Block(bob.Fingerprint()))
+	require.NoError(t, laptop.Block(bob.Fingerprint()))
 	laptop.relays.Clock().Jump(time.Second)
 	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	syncInTurn(tablet)
@@ -65,7 +67,7 @@ func TestMessageReplacesADiscardFromHistoryAfterAnUnblock(t *testing.T) {
 	phone := laptop.restoreFrom(backup, true)
 	runComparison(phone, laptop)
 	phone.expectTexts()
-	requireNoError(t, phone.Unblock(bob.Fingerprint()))
+	require.NoError(t, phone.Unblock(bob.Fingerprint()))
 	runComparison(phone, tablet)
 	phone.expectTexts("1")
 }

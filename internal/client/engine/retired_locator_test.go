@@ -3,6 +3,8 @@ package engine
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/relay/relaytest"
 )
@@ -17,9 +19,9 @@ func TestRecordRelayThatMissedARetirementGetsNoLaterAddressUnderTheRetiredLocato
 	phone := laptop.linkSibling()
 	syncDevices(laptop, phone, laptop)
 	before, err := phone.Records.ReadAccount()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	retiredKey, _, err := phone.Records.SealLocator(before)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expected, err := relays.API().GetRecord(t.Context(), relays.Domain(staleRelayIndex), retiredKey)
 	if err != nil || expected == nil {
 		t.Fatalf("GetRecord = %v, %v; expected the first locator", expected, err)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/profile"
@@ -20,10 +22,10 @@ func createOnFirstRelay(ctx context.Context, t *testing.T, relays *relaytest.Net
 	t.Helper()
 	options.Network = relays.Network()
 	device, err := Create(ctx, t.TempDir(), relays.Domain(0), options)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, device.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, device.Close()) })
 	addresses, err := device.ListAddresses()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return device, listDomains(addresses)
 }
 
@@ -32,17 +34,17 @@ func TestCreateAddsAnAddressOnThePartnerThatAccepts(t *testing.T) {
 	relays := relaytest.Start(t, 4, relaytest.Options{HasPartners: true})
 	relays.Stop(1)
 	_, err := relays.Server(2).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: relays.Clock().Now().AddDate(0, 2, 0)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	device, domains := createOnFirstRelay(t.Context(), t, relays, types.Options{})
 	if expected := []string{"relay1.test", "relay4.test"}; !slices.Equal(domains, expected) {
 		t.Fatalf("addresses are on %q, expected %q", domains, expected)
 	}
 	remembered, err := profile.Read(device.Profile, automove.LoadRelays)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(remembered["relay1.test"].Partners) != 3 || len(remembered["relay4.test"].Partners) != 3 {
 		t.Errorf("the device remembers %+v, expected three partners of each of its relays", remembered)
 	}
-	requireNoError(t, device.Sync(t.Context()))
+	require.NoError(t, device.Sync(t.Context()))
 	if status, err := device.GetStatus(t.Context()); err != nil || status.Problem != "" || status.WaitingFor != "" || status.SecondAddressRelays != nil {
 		t.Errorf("GetStatus = %+v, %v; expected no problem, no change to announce and no hint", status, err)
 	}
@@ -52,7 +54,7 @@ func TestProfileWithASingleAddressGetsOnlyAHint(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 3, relaytest.Options{HasPartners: true})
 	device, _ := createOnFirstRelay(t.Context(), t, relays, types.Options{SingleAddress: true})
-	requireNoError(t, device.Sync(t.Context()))
+	require.NoError(t, device.Sync(t.Context()))
 	status, err := device.GetStatus(t.Context())
 	if err != nil || len(status.Addresses) != 1 || !slices.Equal(status.SecondAddressRelays, []string{"relay2.test", "relay3.test"}) {
 		t.Errorf("GetStatus = %+v, %v; expected one address and both partners", status, err)
@@ -76,7 +78,7 @@ func TestCreateKeepsTheFirstAddressIfItIsInterruptedWhileAPartnerHangs(t *testin
 	if !slices.Equal(domains, []string{"relay1.test"}) {
 		t.Errorf("addresses are on %q, expected relay1.test", domains)
 	}
-	requireNoError(t, device.Sync(t.Context()))
+	require.NoError(t, device.Sync(t.Context()))
 }
 
 // What a second process finds during the first request to the partner is what a kill would leave.
@@ -111,15 +113,15 @@ func TestCreateStoresTheProfileBeforeItAsksAPartner(t *testing.T) {
 					return next.RoundTrip(request)
 				})
 			}})
-			requireNoError(t, err)
-			defer func() { requireNoError(t, device.Close()) }()
-			requireNoError(t, useProfile())
+			require.NoError(t, err)
+			defer func() { require.NoError(t, device.Close()) }()
+			require.NoError(t, useProfile())
 			a, err := device.Records.ReadAccount()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if domains := listDomains(a.State.ListAddresses()); !slices.Equal(domains, test.expectedDomains) || a.State.Version() > earlyVersion == test.syncs {
 				t.Errorf("version %d follows %d and has addresses on %q, expected %q, and a greater version for a second address", a.State.Version(), earlyVersion, domains, test.expectedDomains)
 			}
-			requireNoError(t, device.Sync(t.Context()))
+			require.NoError(t, device.Sync(t.Context()))
 		})
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
@@ -23,7 +25,7 @@ import (
 func sendWithoutKey(t *testing.T) (laptop, erin *testDevice) {
 	group, alice, bob, _ := startGroup(t)
 	laptop, erin = bob.linkSibling(), createTestDevice(t, alice.relays, 2)
-	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour))
+	require.NoError(t, bob.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour))
 	syncInTurn(laptop, bob)
 	bob.addMemberWithoutKey(group.ID, erin)
 	bob.sendDraft(types.Draft{Group: group.ID, Text: "2"})
@@ -62,7 +64,7 @@ func TestLateSiblingSendsNoExpiredMessage(t *testing.T) {
 func TestLateSiblingRepeatsNoExpiredMessage(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	laptop := alice.linkSibling()
-	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(laptop, alice, bob)
 	alice.sendText(bob, "2", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
@@ -84,9 +86,9 @@ func TestLateSiblingRepeatsNoExpiredMessage(t *testing.T) {
 // startStockWebServer gives the first relay of file a web server without the API, whose Date is getTime.
 func startStockWebServer(t *testing.T, file *network.File, authority *testnet.Authority, getTime func() time.Time) {
 	certificatePEM, keyPEM, err := authority.Issue(file.Relays[0].Domain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	web := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Date", getTime().UTC().Format(http.TimeFormat))
 		http.NotFound(writer, request)
@@ -117,16 +119,16 @@ func TestFastSiblingResendsUntilTheRelaysDeadline(t *testing.T) {
 				alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 1)
 				alice.importDevice(bob)
 				laptop := alice.linkSibling()
-				requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+				require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 				syncInTurn(laptop, alice, bob)
-				requireNoError(t, bob.DeleteContact(alice.Fingerprint())) // Alice gets no update.
+				require.NoError(t, bob.DeleteContact(alice.Fingerprint())) // Alice gets no update.
 				former := bob.getFirstLogin().Address
 				_, err := bob.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true, RetireLocator: true})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				_, err = relays.Server(1).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountDelete, Address: former.String()})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				_, err = alice.Send(t.Context(), bob.Fingerprint(), "2")
-				requireNoError(t, err)
+				require.NoError(t, err)
 				relays.WaitUntilSettled()
 				relays.Clock().Jump(delay)
 				laptop = laptop.openWithClockOffset(3 * time.Hour)

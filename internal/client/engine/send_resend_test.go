@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 )
 
@@ -13,11 +15,11 @@ func TestSendThatLearnsANewAddressResendsEarlierChat(t *testing.T) {
 	relays.Stop(1)
 	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	_, err := bob.Move(t.Context(), relays.Domain(2), types.MoveOptions{Now: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.WaitUntil("the update has arrived", func() bool {
 		syncDevices(bob)
 		status, err := bob.GetStatus(t.Context())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return status.State == types.ChangeStateServed
 	})
 	alice.refreshedAt.Store(nil)

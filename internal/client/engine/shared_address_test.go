@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -16,7 +18,7 @@ import (
 func (d *testDevice) importOtherProgram(mailbox profile.Address) profile.Fingerprint {
 	user := certtest.NewUser(d.t, mailbox)
 	_, err := d.ImportContacts(bytes.NewReader(user.Certificate.Bytes()))
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return user.Certificate.Fingerprint()
 }
 
@@ -24,12 +26,12 @@ func (d *testDevice) importOtherProgram(mailbox profile.Address) profile.Fingerp
 func (d *testDevice) revealsAddress(groupID string, mover *testDevice) bool {
 	content, err := profile.Read(d.Profile, func(tx *store.Tx) (pgpmime.Message, error) {
 		row, _, err := tx.GetLastShownMessage(groupID)
-		if requireNoError(d.t, err); !row.Outgoing {
+		if require.NoError(d.t, err); !row.Outgoing {
 			d.t.Fatalf("the last message is %q, expected an outgoing one", row.Text)
 		}
 		return d.Compose(tx, row, true)
 	})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	hidden := mover.getCertificate().RelayList().Addresses[0]
 	isGossiped := slices.ContainsFunc(content.Gossip, func(gossip pgpmime.Gossip) bool {
 		return slices.Contains(gossip.Certificate.RelayList().Addresses, hidden)
@@ -50,7 +52,7 @@ func TestAdditionGivesAnotherProgramOnlyASharedAddress(t *testing.T) {
 			group, alice, bob, carol := startGroup(t)
 			newcomer, dave := bob.importOtherProgram("erin@relay2.test"), createTestDevice(t, alice.relays, 1)
 			if bob.importDevice(dave); trigger == "mover blocks a member" {
-				requireNoError(t, alice.Block(carol.Fingerprint()))
+				require.NoError(t, alice.Block(carol.Fingerprint()))
 			}
 			alice.retireLocator(3)
 			bob.importDevice(alice)
@@ -60,7 +62,7 @@ func TestAdditionGivesAnotherProgramOnlyASharedAddress(t *testing.T) {
 				delayed := alice.composeDelayedMail(group.ID, bob)
 				bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 				_, _, err := alice.Outgoing.SubmitMail(t.Context(), delayed)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				bob.syncUntilStored("delayed")
 			default:
 				alice.sendDraft(types.Draft{Group: group.ID, Text: "2"})
@@ -70,7 +72,7 @@ func TestAdditionGivesAnotherProgramOnlyASharedAddress(t *testing.T) {
 			case "newcomer uses Vostok":
 				newcomer = dave.Fingerprint()
 			case "mover has blocked a member since":
-				requireNoError(t, alice.Block(carol.Fingerprint()))
+				require.NoError(t, alice.Block(carol.Fingerprint()))
 				alice.sendDraft(types.Draft{Group: group.ID, Text: "3"})
 				bob.syncUntilStored("3")
 			case "mover has retired again":
@@ -119,7 +121,7 @@ func TestMoverIntroducesThemselvesAfterAnOvertakenAddition(t *testing.T) {
 	}
 	carol.addMemberWithoutKey(group.ID, dave)
 	_, _, err := carol.Outgoing.SubmitMail(t.Context(), carol.composeDelayedMail(group.ID, alice))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.syncUntilStored("delayed")
 	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 	alice.syncUntilStored("Added " + dave.getFirstLogin().Address.String() + ".")

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 )
 
@@ -22,6 +24,6 @@ func TestRunFinishesASlowFetchBeforeItSubmits(t *testing.T) {
 	bob.adoptClient(Open(bob.directory, options)).startRun()
 	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	<-isDownloaded
-	requireNoError(t, bob.readBeforeSending(t.Context()))
+	require.NoError(t, bob.readBeforeSending(t.Context()))
 	bob.expectTexts("1")
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -19,11 +21,11 @@ import (
 
 func TestRestoredProfileAdoptsTheNewerTimer(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(bob)
 	backup := bob.writeBackup()
 	relays.Clock().Jump(time.Minute)
-	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, 0))
+	require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, 0))
 	syncInTurn(bob)
 	restored := bob.restoreFrom(backup, false)
 	alice.sendText(restored, "1", types.MessageStateSubmitted)
@@ -40,12 +42,12 @@ func TestRestoredProfileAdoptsTheNewerTimer(t *testing.T) {
 func TestMessageThatOvertakesAnUnblockReachesTheSibling(t *testing.T) {
 	_, phone, bob := startChat(t, 2)
 	bob.importDevice(phone)
-	requireNoError(t, phone.Block(bob.Fingerprint()))
+	require.NoError(t, phone.Block(bob.Fingerprint()))
 	laptop := phone.linkSibling()
-	requireNoError(t, phone.Unblock(bob.Fingerprint()))
+	require.NoError(t, phone.Unblock(bob.Fingerprint()))
 	bob.sendText(phone, "1", types.MessageStateSubmitted)
 	syncInTurn(phone, laptop)
-	requireNoError(t, phone.Store.Update(t.Context(), phone.Siblings.RequestComparison))
+	require.NoError(t, phone.Store.Update(t.Context(), phone.Siblings.RequestComparison))
 	syncInTurn(phone, laptop, phone)
 	laptop.syncAndExpectInbox("1")
 }
@@ -58,7 +60,7 @@ func TestAdditionConcurrentWithItsAuthorsRemovalConverges(t *testing.T) {
 	alice.requireGroup(alice.openOfflineChat().RemoveGroupMember(t.Context(), group.ID, bob.Fingerprint()))
 	text, err := alice.Chat.GetInviteLink(group.ID)
 	link, parseErr := invitation.Parse(text)
-	requireNoError(t, errors.Join(err, parseErr))
+	require.NoError(t, errors.Join(err, parseErr))
 	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
 	syncInTurn(carol, dave, alice, carol, dave)
 	carol.requireGroup(carol.RenameGroup(t.Context(), group.ID, "renamed"))
@@ -75,13 +77,13 @@ func TestAdditionConcurrentWithItsAuthorsRemovalConverges(t *testing.T) {
 func TestEditRepeatOutranksNoLaterEdit(t *testing.T) {
 	relays, laptop, bob := startChat(t, 2)
 	sent, err := laptop.Send(t.Context(), bob.Fingerprint(), "5")
-	requireNoError(t, errors.Join(err, laptop.EditMessage(t.Context(), sent.ID, "6")))
+	require.NoError(t, errors.Join(err, laptop.EditMessage(t.Context(), sent.ID, "6")))
 	phone := laptop.linkSibling()
 	relays.Clock().Jump(time.Minute)
-	requireNoError(t, phone.openOfflineChat().EditMessage(t.Context(), sent.ID, "7"))
+	require.NoError(t, phone.openOfflineChat().EditMessage(t.Context(), sent.ID, "7"))
 	relays.Clock().Jump(time.Minute)
 	// This is the state after an early edit for a recipient without a locator.
-	requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
 		return profile.SaveJSONState(tx, "early_edits", map[int64][]profile.Fingerprint{sent.ID: {bob.Fingerprint()}})
 	}))
 	laptop = laptop.openSameProfile()
@@ -94,11 +96,11 @@ func TestEditRepeatOutranksNoLaterEdit(t *testing.T) {
 func TestStaleMessageFromAFastClockRevertsNoTimer(t *testing.T) {
 	_, alice, bob := startChat(t, 2)
 	fast := offlineChat{alice.openWithClockOffset(time.Minute).Client}
-	requireNoError(t, fast.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	require.NoError(t, fast.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(alice, bob)
-	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: alice.Fingerprint()}, 0))
+	require.NoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: alice.Fingerprint()}, 0))
 	_, err := fast.Send(t.Context(), bob.Fingerprint(), "1")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.relays.WaitUntilSettled()
 	alice.relays.Clock().Jump(2 * time.Minute)
 	syncInTurn(alice, bob)
@@ -111,7 +113,7 @@ func TestStaleMessageFromAFastClockRevertsNoTimer(t *testing.T) {
 
 func TestBlockedMemberUndoesTheirRemoval(t *testing.T) {
 	group, alice, bob, carol := startGroup(t)
-	requireNoError(t, alice.Block(bob.Fingerprint()))
+	require.NoError(t, alice.Block(bob.Fingerprint()))
 	bob.requireGroup(bob.RemoveGroupMember(t.Context(), group.ID, carol.Fingerprint()))
 	syncInTurn(alice)
 	bob.requireGroup(bob.AddGroupMember(t.Context(), group.ID, carol.Fingerprint()))
@@ -126,11 +128,11 @@ func TestRestoreKeepsNoLinkThatMayBeWithdrawn(t *testing.T) {
 			group, alice, _, carol := startGroup(t)
 			text, err := alice.GetInviteLink(group.ID)
 			link, parseErr := invitation.Parse(text)
-			requireNoError(t, errors.Join(err, parseErr))
+			require.NoError(t, errors.Join(err, parseErr))
 			remover := alice
 			switch cause {
 			case "earlier schema":
-				requireNoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
+				require.NoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
 					return tx.PutInvitation(store.Invitation{Group: group.ID, Token: link.Token, Scope: fmt.Sprint(alice.DeviceID, record.Key{})})
 				}))
 			case "removal by a sibling":
@@ -155,7 +157,7 @@ func TestRestoreKeepsNoLinkThatMayBeWithdrawn(t *testing.T) {
 
 func TestLinkedDeviceShowsAMessageThatWaitedPastItsTimer(t *testing.T) {
 	relays, bob, phone := startChat(t, 2)
-	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: phone.Fingerprint()}, time.Hour))
+	require.NoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: phone.Fingerprint()}, time.Hour))
 	bob.sendText(phone, "1", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	relays.Clock().Jump(2 * time.Hour)
@@ -167,14 +169,14 @@ func TestRestoredProfileKeepsNoEditOfAnExpiredMessage(t *testing.T) {
 	target := types.Chat{Contact: laptop.Fingerprint()}
 	laptop.linkSibling() // It makes the relay keep what the laptop acknowledges.
 	backup := laptop.writeBackup()
-	requireNoError(t, bob.SetTimer(t.Context(), target, time.Hour))
+	require.NoError(t, bob.SetTimer(t.Context(), target, time.Hour))
 	sent, err := bob.Send(t.Context(), target.Contact, "1")
-	requireNoError(t, errors.Join(err, bob.SetTimer(t.Context(), target, 0), bob.EditMessage(t.Context(), sent.ID, "secret")))
+	require.NoError(t, errors.Join(err, bob.SetTimer(t.Context(), target, 0), bob.EditMessage(t.Context(), sent.ID, "secret")))
 	syncInTurn(laptop)
 	relays.Clock().Jump(2 * time.Hour)
 	restored := laptop.restoreFrom(backup, false)
 	syncInTurn(restored)
-	requireNoError(t, restored.Store.View(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, restored.Store.View(t.Context(), func(tx *store.Tx) error {
 		rows, err := tx.ListChatRows(bob.Fingerprint().String())
 		for _, row := range rows {
 			if row.Text == "secret" {
@@ -200,7 +202,7 @@ func TestSiblingKeepsALinkThatWasMadeAfterARemoval(t *testing.T) {
 	laptop := phone.linkSibling()
 	getLink := func(device *testDevice) string {
 		link, err := device.GetInviteLink(group.ID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return link
 	}
 	earlier := getLink(laptop)
@@ -220,7 +222,7 @@ func TestRestoreKeepsInviteLinksUnlessTheOriginalStays(t *testing.T) {
 			getLinks := func(device *testDevice) [2]string {
 				contactLink, contactErr := device.GetInviteLink("")
 				groupLink, err := device.GetInviteLink(group.ID)
-				requireNoError(t, errors.Join(contactErr, err))
+				require.NoError(t, errors.Join(contactErr, err))
 				return [2]string{contactLink, groupLink}
 			}
 			before := getLinks(alice)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 )
 
@@ -27,14 +29,14 @@ func TestMessageFollowsAnErasedOneFromAFastClock(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			group, alice, bob, carol := startGroup(t)
 			if isBlocked {
-				requireNoError(t, carol.Block(alice.Fingerprint()))
+				require.NoError(t, carol.Block(alice.Fingerprint()))
 			}
 			alice.openWithClockOffset(365 * 24 * time.Hour).submitWithoutLogin(types.Draft{Group: group.ID, Text: "2"})
 			if syncInTurn(bob, carol); !isBlocked {
 				messages, err := carol.ListMessages(types.MessageQuery{Group: group.ID})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				_, err = carol.DeleteMessage(t.Context(), messages[1].ID)
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			carol.sendDraft(types.Draft{Group: group.ID, Text: "3"})
 			syncInTurn(bob)
@@ -53,7 +55,7 @@ func TestTimeOrdersConcurrentMessagesAfterAFastClock(t *testing.T) {
 	alice.relays.WaitUntilSettled()
 	alice.relays.Clock().Jump(24 * time.Hour)
 	_, err := carol.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "5"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncInTurn(carol, bob)
 	for _, reader := range []*testDevice{bob, carol} {
 		reader.expectGroupHistory(group.ID, "1", "2", "3", "4", "5")
@@ -66,14 +68,14 @@ func TestUnreadMessagesFromAFastClockPrecedeALaterOne(t *testing.T) {
 	alice = alice.openWithClockOffset(3 * time.Hour)
 	for _, text := range []string{"2", "3"} { // They precede the login, and "4" follows it.
 		_, err := alice.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: text})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	syncInTurn(alice)
 	alice.sendDraft(types.Draft{Group: group.ID, Text: "4"})
 	alice.relays.WaitUntilSettled()
 	alice.relays.Clock().Jump(time.Hour)
 	_, err := carol.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "5"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncInTurn(carol, bob, alice)
 	for _, reader := range []*testDevice{alice, bob, carol} {
 		reader.expectGroupHistory(group.ID, "1", "2", "3", "4", "5")
@@ -84,6 +86,6 @@ func TestUnreadMessagesFromAFastClockPrecedeALaterOne(t *testing.T) {
 func (d *testDevice) submitWithoutLogin(draft types.Draft) {
 	d.t.Helper()
 	_, err := d.QueueDraft(d.t.Context(), draft)
-	requireNoError(d.t, errors.Join(err, d.Outgoing.SubmitOutgoing(d.t.Context())))
+	require.NoError(d.t, errors.Join(err, d.Outgoing.SubmitOutgoing(d.t.Context())))
 	d.relays.WaitUntilSettled()
 }

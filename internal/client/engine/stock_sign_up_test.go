@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
@@ -48,16 +50,16 @@ func startStockRelay(t *testing.T, domain, signUpPath string, isAllowed func(loc
 	}))
 	web.Config.ErrorLog = log.New(io.Discard, "", 0)
 	issuer, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificatePEM, keyPEM, err := issuer.Issue(strings.Trim(domain, "[]"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	web.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
 	web.StartTLS()
 	t.Cleanup(web.Close)
 	imap, err := tls.Listen("tcp", "127.0.0.1:0", &tls.Config{Certificates: web.TLS.Certificates})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { imap.Close() })
 	go func() {
 		for connection, err := imap.Accept(); err == nil; connection, err = imap.Accept() {
@@ -65,13 +67,13 @@ func startStockRelay(t *testing.T, domain, signUpPath string, isAllowed func(loc
 		}
 	}()
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file := network.File{CAFile: filepath.Join(t.TempDir(), "ca.pem"), Relays: []network.Node{{
 		Domain: domain, Host: "127.0.0.1", HTTPSPort: web.Listener.Addr().(*net.TCPAddr).Port, IMAPPort: imap.Addr().(*net.TCPAddr).Port,
 	}}}
-	requireNoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
+	require.NoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
 	relays, err := network.FromFile(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return relays
 }
 
@@ -128,10 +130,10 @@ func TestSignUpFollowsTheRulesOfAStockRelay(t *testing.T) {
 				}
 				return
 			}
-			requireNoError(t, err)
-			defer func() { requireNoError(t, device.Close()) }()
+			require.NoError(t, err)
+			defer func() { require.NoError(t, device.Close()) }()
 			a, err := device.Records.ReadAccount()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			login, _ := a.State.FindCredentials(a.State.ListAddresses()[0])
 			if login.Address.Domain() != test.domain || !test.isAllowed(login.Address.Local(), login.Password) {
 				t.Errorf("the profile has the login %+v, expected one that %s accepts", login, test.domain)
@@ -148,15 +150,15 @@ func TestPasswordGoesOnlyToTheKeyThatASelfSignedRelayHadAtSignUp(t *testing.T) {
 	other := startStockRelay(t, domain, "/new", func(_, _ string) bool { hasLoggedIn.Store(true); return true })
 	directory := t.TempDir()
 	device, err := Create(t.Context(), directory, domain, types.Options{Network: original})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	mailboxes, err := profile.Read(device.Profile, (*store.Tx).ListMailboxes)
-	requireNoError(t, errors.Join(err, device.Close()))
+	require.NoError(t, errors.Join(err, device.Close()))
 	logIn := func(relays *network.Network, trustedKey string) error {
 		device, err := Open(directory, types.Options{Network: relays})
-		requireNoError(t, err)
-		defer func() { requireNoError(t, device.Close()) }()
+		require.NoError(t, err)
+		defer func() { require.NoError(t, device.Close()) }()
 		if trustedKey != "" {
-			requireNoError(t, device.TrustRelayKey("192.0.2.1", trustedKey))
+			require.NoError(t, device.TrustRelayKey("192.0.2.1", trustedKey))
 		}
 		session, err := fetch.Dial(t.Context(), device.Network, mailboxes[0].Address, mailboxes[0].Password)
 		if err == nil {
@@ -168,8 +170,8 @@ func TestPasswordGoesOnlyToTheKeyThatASelfSignedRelayHadAtSignUp(t *testing.T) {
 	if !errors.Is(refusal, network.ErrKeyChanged) || hasLoggedIn.Load() {
 		t.Fatalf("the login with another key returned %v, expected ErrKeyChanged before the password is sent", refusal)
 	}
-	requireNoError(t, logIn(original, ""))
-	requireNoError(t, logIn(other, regexp.MustCompile(`[0-9a-f]{64}`).FindString(refusal.Error())))
+	require.NoError(t, logIn(original, ""))
+	require.NoError(t, logIn(other, regexp.MustCompile(`[0-9a-f]{64}`).FindString(refusal.Error())))
 	if err := logIn(original, ""); !errors.Is(err, network.ErrKeyChanged) {
 		t.Errorf("the login with the replaced key returned %v, expected ErrKeyChanged", err)
 	}
@@ -189,7 +191,7 @@ func TestDevicesThatProposeOneLoginGetOneAddressFromAStockRelay(t *testing.T) {
 	var logins [2]api.Credentials
 	for index := range logins {
 		info, _, err := newClient(types.Options{Network: relays}).Moves.CreateAddress(t.Context(), proposed, "")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		logins[index] = *info.Login
 	}
 	if logins[0] != logins[1] || logins[0].Address.Local() == issuedLocalPart {

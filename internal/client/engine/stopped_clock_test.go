@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/knownissue"
@@ -22,10 +24,10 @@ func (d *testDevice) openWithUptime(offset time.Duration, uptime clock.Uptime) *
 // syncs at uptime, when its clock and the relays' read 2 hours later.
 func queueAndAdvanceClock(t *testing.T, uptime clock.Uptime) (alice, bob *testDevice) {
 	relays, alice, bob := startChat(t, 2)
-	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(alice, bob)
 	_, err := alice.openWithUptime(0, clock.Uptime{BootID: "a"}).QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "1"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Clock().Jump(2 * time.Hour)
 	alice = alice.openWithUptime(2*time.Hour, uptime)
 	syncInTurn(alice, bob)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -27,11 +29,11 @@ func TestMessageAfterAnUnblockRevealsTheTimer(t *testing.T) {
 		now, bob := time.Now(), certtest.NewUser(t, "bob@relay2.test")
 		d, target := newOfflineDevice(t, bob), types.Chat{Contact: bob.Identity.Fingerprint()}
 		d.receiveDated(bob, now.Add(-time.Minute), buildTimerNotice(3600))
-		requireNoError(t, d.Block(target.Contact))
+		require.NoError(t, d.Block(target.Contact))
 		notice := buildTimerNotice(seconds)
 		notice.MessageID = "a"
 		d.receiveDated(bob, now.Add(-30*time.Second), notice)
-		requireNoError(t, d.Unblock(target.Contact))
+		require.NoError(t, d.Unblock(target.Contact))
 		expectChatTimer(t, d.Client, target, time.Hour)
 		d.receiveDated(bob, now, pgpmime.Message{Previous: "a", Timer: seconds}, pgpmime.Message{Previous: "a", Timer: 9000})
 		expectChatTimer(t, d.Client, target, time.Duration(seconds)*time.Second)
@@ -51,9 +53,9 @@ func TestMessageSettlesCrossedTimerChanges(t *testing.T) {
 func TestConstantClockOffsetRevivesNoMessage(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	fast := offlineChat{alice.openWithClockOffset(5 * time.Minute).Client}
-	requireNoError(t, fast.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	require.NoError(t, fast.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	_, err := fast.Send(t.Context(), bob.Fingerprint(), "1")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Clock().Jump(time.Hour)
 	later := alice.openWithClockOffset(5 * time.Minute)
 	later.Clock.Jump(time.Hour)
@@ -66,7 +68,7 @@ func TestHistoryBringsTheTimerOfANewGroup(t *testing.T) {
 	phone := laptop.linkSibling()
 	group := laptop.requireGroup(laptop.CreateGroup("Hiking", bob.Fingerprint()))
 	// Delta Chat sends no notice of the timer with which it creates a group.
-	requireNoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
+	require.NoError(t, laptop.Store.Update(t.Context(), func(tx *store.Tx) error {
 		return tx.PutTimer(group.ID, store.Timer{Seconds: 3600, ChangedAt: laptop.Clock.Now()})
 	}))
 	runComparison(phone, laptop)
@@ -77,9 +79,9 @@ func TestMessageAfterAnUnblockRevertsNoTimer(t *testing.T) {
 	now, bob := time.Now(), certtest.NewUser(t, "bob@relay2.test")
 	d, target := newOfflineDevice(t, bob), types.Chat{Contact: bob.Identity.Fingerprint()}
 	d.receiveDated(bob, now.Add(-time.Minute), buildTimerNotice(3600))
-	requireNoError(t, d.Block(target.Contact))
+	require.NoError(t, d.Block(target.Contact))
 	d.receiveDated(bob, now.Add(-30*time.Second), pgpmime.Message{MessageID: "a"})
-	requireNoError(t, d.Unblock(target.Contact))
+	require.NoError(t, d.Unblock(target.Contact))
 	d.receiveDated(bob, now, pgpmime.Message{Previous: "a"})
 	expectChatTimer(t, d.Client, target, time.Hour)
 }
@@ -108,12 +110,12 @@ func TestNoTimestampPreventsAChangeOfTheTimer(t *testing.T) {
 		t.Run(strconv.FormatInt(timestamp, 10), func(t *testing.T) {
 			group, alice, bob, carol := startGroup(t)
 			target := types.Chat{Group: group.ID}
-			requireNoError(t, carol.Store.Update(t.Context(), func(tx *store.Tx) error {
+			require.NoError(t, carol.Store.Update(t.Context(), func(tx *store.Tx) error {
 				return tx.PutTimer(group.ID, store.Timer{ChangedAt: time.UnixMilli(timestamp)})
 			}))
 			carol.sendDraft(types.Draft{Group: group.ID, Text: "2"})
 			syncInTurn(alice, bob)
-			requireNoError(t, alice.SetTimer(t.Context(), target, time.Hour))
+			require.NoError(t, alice.SetTimer(t.Context(), target, time.Hour))
 			syncInTurn(bob)
 			expectChatTimer(t, bob.Client, target, time.Hour)
 		})

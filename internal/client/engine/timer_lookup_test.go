@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -18,7 +20,7 @@ func TestMessageWithAnotherTimerDoesNotReadTheWholeChat(t *testing.T) {
 	for index := range rowCounts {
 		sentAt := now.Add(time.Duration(index) * time.Second)
 		row := store.Message{Contact: bob.Identity.Fingerprint(), MessageID: strconv.Itoa(index), State: types.MessageStateReceived, SentAt: sentAt, StoredAt: sentAt}
-		requireNoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
+		require.NoError(t, d.Store.Update(t.Context(), func(tx *store.Tx) error {
 			err := d.InsertMessage(tx, &row, nil)
 			rowCounts[index] = tx.GetReadRowCount()
 			return err

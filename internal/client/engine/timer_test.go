@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
@@ -47,8 +49,8 @@ func (d *offlineDevice) receiveDated(sender certtest.User, date time.Time, messa
 func TestQueuedEditOfAPermanentMessageDoesNotExpire(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
 	message, err := alice.Send(t.Context(), bob.Fingerprint(), "8")
-	requireNoError(t, errors.Join(err, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour)))
-	requireNoError(t, alice.openOfflineChat().EditMessage(t.Context(), message.ID, "9"))
+	require.NoError(t, errors.Join(err, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour)))
+	require.NoError(t, alice.openOfflineChat().EditMessage(t.Context(), message.ID, "9"))
 	relays.WaitUntilSettled()
 	relays.Clock().Jump(2 * time.Hour)
 	syncInTurn(alice, bob)
@@ -57,9 +59,9 @@ func TestQueuedEditOfAPermanentMessageDoesNotExpire(t *testing.T) {
 
 func TestBlockedMemberTurnsOffTheTimerOfAGroup(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)
-	requireNoError(t, errors.Join(alice.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour), alice.Block(bob.Fingerprint())))
+	require.NoError(t, errors.Join(alice.SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour), alice.Block(bob.Fingerprint())))
 	syncInTurn(bob)
-	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Group: group.ID}, 0))
+	require.NoError(t, bob.SetTimer(t.Context(), types.Chat{Group: group.ID}, 0))
 	syncInTurn(alice)
 	if timer, err := alice.GetTimer(types.Chat{Group: group.ID}); err != nil || timer != 0 {
 		t.Errorf("GetTimer = %v, %v; expected 0", timer, err)
@@ -68,7 +70,7 @@ func TestBlockedMemberTurnsOffTheTimerOfAGroup(t *testing.T) {
 
 func TestRestoredProfileRestartsNoTimer(t *testing.T) {
 	relays, bob, laptop := startChat(t, 2)
-	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: laptop.Fingerprint()}, time.Hour))
+	require.NoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: laptop.Fingerprint()}, time.Hour))
 	laptop.linkSibling() // It makes the relay keep what the laptop acknowledges.
 	backup := laptop.writeBackup()
 	bob.sendText(laptop, "expired", types.MessageStateSubmitted)

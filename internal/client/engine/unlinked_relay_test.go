@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
@@ -54,14 +56,14 @@ func startChatBehindProxies(t *testing.T, hasLinks bool) (alice, bob *testDevice
 		direct := *file
 		direct.Relays = slices.Clone(file.Relays)
 		backends, err := network.FromFile(direct)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for index, relay := range file.Relays {
 			certificatePEM, keyPEM, err := authority.Issue(relay.Domain)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			socket, err := net.Listen("tcp", "127.0.0.1:0")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: relay.Domain})
 			proxy.Transport, proxy.ErrorLog = backends.NewHTTPTransport(), log.New(io.Discard, "", 0)
 			front := &http.Server{Handler: proxy, ErrorLog: proxy.ErrorLog, ReadHeaderTimeout: time.Minute}
@@ -95,7 +97,7 @@ func TestChatAndUpdatesToAnUnlinkedRelayCountAsDelivered(t *testing.T) {
 	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	alice.syncUntilDelivery(types.DeliveryDelivered)
 	_, err := alice.Move(t.Context(), alice.relays.Domain(2), types.MoveOptions{Now: true})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	alice.relays.WaitUntil("no contact is pending", func() bool {
 		alice.syncUntilDelivery(types.DeliveryDelivered)
 		status, err := alice.GetStatus(t.Context())

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 )
@@ -16,7 +18,7 @@ func listInboxesAfterBlock(t *testing.T, block func(*Client, profile.Fingerprint
 	phone := laptop.linkSibling()
 	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
-	requireNoError(t, block(laptop.Client, bob.Fingerprint()))
+	require.NoError(t, block(laptop.Client, bob.Fingerprint()))
 	runComparison(laptop, phone)
 	return laptop.listInbox(), phone.listInbox()
 }
@@ -38,7 +40,7 @@ func TestOfflineBlockDiscardsLaterMail(t *testing.T) {
 	relays, bob, laptop := startChat(t, 2)
 	laptop.importDevice(bob)
 	laptop.linkSibling()
-	requireNoError(t, laptop.Block(bob.Fingerprint()))
+	require.NoError(t, laptop.Block(bob.Fingerprint()))
 	relays.Clock().Jump(time.Millisecond)
 	bob.sendText(laptop, "1", types.MessageStateSubmitted)
 	laptop.syncAndExpectInbox()

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
@@ -28,7 +30,7 @@ func (d *testDevice) openWithClockOffset(offset time.Duration) *testDevice {
 func (d *testDevice) expectTexts(expected ...string) {
 	d.t.Helper()
 	messages, err := d.ListMessages(types.MessageQuery{})
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	var texts []string
 	for _, message := range messages {
 		texts = append(texts, message.Text)
@@ -60,7 +62,7 @@ func TestClockCorrectionExpiresNoMessage(t *testing.T) {
 	for name, isOnlineWhileSlow := range map[string]bool{"online": true, "offline": false} {
 		t.Run(name, func(t *testing.T) {
 			relays, alice, bob := startChat(t, 2)
-			requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+			require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 			syncInTurn(bob)
 			bob.sendText(alice, "1", types.MessageStateSubmitted)
 			slow := alice.openWithClockOffset(-2 * time.Hour)
@@ -68,7 +70,7 @@ func TestClockCorrectionExpiresNoMessage(t *testing.T) {
 				syncInTurn(slow)
 			}
 			_, err := slow.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "2"})
-			requireNoError(t, err)
+			require.NoError(t, err)
 
 			corrected := alice.openSameProfile()
 			syncInTurn(corrected, bob)
@@ -83,7 +85,7 @@ func TestClockCorrectionExpiresNoMessage(t *testing.T) {
 
 func TestHistoryFromASlowSiblingHasNotExpired(t *testing.T) {
 	_, laptop, bob := startChat(t, 2)
-	requireNoError(t, laptop.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	require.NoError(t, laptop.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	linkFile := laptop.exportLinkFile()
 	tablet, slow := laptop.importLinkFile(linkFile, "tablet"), laptop.openWithClockOffset(-2*time.Hour)
 	syncInTurn(bob)
@@ -100,10 +102,10 @@ func TestContactDeletionErasesOnlyWhatTheDeletingDeviceHad(t *testing.T) {
 	phone := laptop.linkSibling().openWithClockOffset(-5 * time.Minute)
 	laptop.sendText(bob, "old", types.MessageStateSubmitted)
 	syncInTurn(phone)
-	requireNoError(t, laptop.DeleteContact(bob.Fingerprint()))
+	require.NoError(t, laptop.DeleteContact(bob.Fingerprint()))
 	syncInTurn(laptop)
 	_, err := phone.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "new"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncInTurn(phone, laptop)
 	bob.syncAndExpectInbox("new", "old")
 	for _, device := range []*testDevice{phone, laptop} {
@@ -120,7 +122,7 @@ func TestContactDeletionErasesWhatASiblingFetchesLater(t *testing.T) {
 			phone := laptop.linkSibling()
 			bob.sendText(laptop, "old", types.MessageStateSubmitted)
 			syncInTurn(laptop)
-			requireNoError(t, laptop.DeleteContact(bob.Fingerprint()))
+			require.NoError(t, laptop.DeleteContact(bob.Fingerprint()))
 			for _, text := range laterTexts {
 				bob.sendText(laptop, text, types.MessageStateSubmitted)
 			}
@@ -133,12 +135,12 @@ func TestContactDeletionErasesWhatASiblingFetchesLater(t *testing.T) {
 
 func TestLaterTimerChangeRestartsNoTimer(t *testing.T) {
 	relays, alice, bob := startChat(t, 2)
-	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(alice, bob)
 	_, err := alice.QueueDraft(t.Context(), types.Draft{Contact: bob.Fingerprint(), Text: "expired"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	relays.Clock().Jump(2 * time.Hour)
-	requireNoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: alice.Fingerprint()}, time.Hour))
+	require.NoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: alice.Fingerprint()}, time.Hour))
 	syncInTurn(alice, bob)
 	bob.expectTexts(hourTimerText, hourTimerText)
 }
@@ -146,8 +148,8 @@ func TestLaterTimerChangeRestartsNoTimer(t *testing.T) {
 func TestOneWrongRelayClockRestartsNoTimer(t *testing.T) {
 	relays, alice, bob := startChat(t, 3)
 	_, err := alice.AddAddress(t.Context(), relays.Domain(2))
-	requireNoError(t, err)
-	requireNoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
+	require.NoError(t, err)
+	require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	alice.sendText(bob, "expired", types.MessageStateSubmitted)
 	syncDevices(alice)
 	relays.Clock().Jump(time.Hour)
@@ -177,11 +179,11 @@ func TestMessageDeletionKeepsNoDeletedContact(t *testing.T) {
 	relays, laptop, bob := startChat(t, 2)
 	phone := laptop.linkSibling()
 	sent, err := laptop.Send(t.Context(), bob.Fingerprint(), "1")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	syncInTurn(phone)
 	relays.Clock().Jump(48 * time.Hour)
 	_, err = laptop.DeleteMessage(t.Context(), sent.ID)
-	requireNoError(t, errors.Join(err, laptop.DeleteContact(bob.Fingerprint())))
+	require.NoError(t, errors.Join(err, laptop.DeleteContact(bob.Fingerprint())))
 	syncInTurn(laptop, phone)
 	phone.expectContactCount(0)
 }

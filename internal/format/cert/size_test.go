@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -16,12 +17,12 @@ func TestMergedCertificateStaysParsableAndUsable(t *testing.T) {
 		config := newConfig(day, 0)
 		config.SignatureNotations = []*packet.Notation{{Name: "padding@example.org", Value: make([]byte, 30_000)}}
 		entity.Subkeys = nil
-		requireNoError(t, entity.AddEncryptionSubkey(config))
-		requireNoError(t, entity.Subkeys[0].Revoke(packet.KeyRetired, "", config))
+		require.NoError(t, entity.AddEncryptionSubkey(config))
+		require.NoError(t, entity.Subkeys[0].Revoke(packet.KeyRetired, "", config))
 		stored, _ = mergeCertificates(t, stored, certtest.ParseEntity(t, entity))
 	}
 	parsed, err := cert.Parse(stored.Bytes())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if key, err := parsed.SelectEncryptionKey(getDay(20)); err != nil || key.KeyId != encryptionKey.KeyId {
 		t.Errorf("encryption key is not %X; error %v", encryptionKey.KeyId, err)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/ProtonMail/go-crypto/openpgp/elgamal"
 	"github.com/ProtonMail/go-crypto/openpgp/packet"
 	openpgp "github.com/ProtonMail/go-crypto/openpgp/v2"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -32,19 +33,12 @@ func newConfig(day, lifetimeDays int) *packet.Config {
 	}
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestRotatingSubkeysLeaveThePermanentOne(t *testing.T) {
 	entity, stored := certtest.NewPlainKey(t, "carol@mail.test")
 	permanent := entity.Subkeys[0].PublicKey
 	for rotation := range 20 {
 		entity.Subkeys = nil
-		requireNoError(t, entity.AddEncryptionSubkey(newConfig(5*rotation, 10)))
+		require.NoError(t, entity.AddEncryptionSubkey(newConfig(5*rotation, 10)))
 		stored, _ = mergeCertificates(t, stored, certtest.ParseEntity(t, entity))
 	}
 	for day, expected := range map[int]*packet.PublicKey{96: entity.Subkeys[0].PublicKey, 105: permanent, -3650: permanent} {
@@ -59,10 +53,10 @@ func TestRotatingSubkeysLeaveThePermanentOne(t *testing.T) {
 
 func TestExpiredKeyNeitherEncryptsNorSigns(t *testing.T) {
 	entity, err := openpgp.NewEntity("", "", "carol@mail.test", newConfig(0, 10))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	parsed := certtest.ParseEntity(t, entity)
 	recipient, err := cert.ParseRecipient(parsed.Bytes())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for day, expected := range map[int]error{9: nil, 10: cert.ErrExpired} {
 		_, encryptionError := parsed.SelectEncryptionKey(getDay(day))
 		_, signingError := parsed.FindSigningKey(&packet.Signature{IssuerKeyId: &entity.PrimaryKey.KeyId, CreationTime: getDay(day)})
@@ -81,7 +75,7 @@ func TestOnlyARetiredKeyKeepsEarlierSignatures(t *testing.T) {
 		expected error
 	}{{packet.KeyRetired, nil}, {packet.KeyCompromised, cert.ErrRevoked}, {packet.KeySuperseded, cert.ErrRevoked}} {
 		entity.Revocations = nil
-		requireNoError(t, entity.Revoke(step.reason, "", newConfig(10, 0)))
+		require.NoError(t, entity.Revoke(step.reason, "", newConfig(10, 0)))
 		stored, _ = mergeCertificates(t, stored, certtest.ParseEntity(t, entity))
 		for day, expected := range map[int]error{9: step.expected, 11: cert.ErrRevoked} {
 			if _, err := stored.FindSigningKey(&packet.Signature{IssuerKeyId: &entity.PrimaryKey.KeyId, CreationTime: getDay(day)}); !errors.Is(err, expected) {
@@ -93,22 +87,22 @@ func TestOnlyARetiredKeyKeepsEarlierSignatures(t *testing.T) {
 
 func TestPaddedKeyCopiesChangeNothing(t *testing.T) {
 	entity, _ := certtest.NewPlainKey(t, "carol@mail.test")
-	requireNoError(t, errors.Join(entity.AddSigningSubkey(newConfig(1, 0)), entity.AddEncryptionSubkey(newConfig(2, 0))))
+	require.NoError(t, errors.Join(entity.AddSigningSubkey(newConfig(1, 0)), entity.AddEncryptionSubkey(newConfig(2, 0))))
 	original := certtest.ParseEntity(t, entity)
-	requireNoError(t, entity.Subkeys[2].Revoke(packet.KeyCompromised, "", newConfig(3, 0)))
+	require.NoError(t, entity.Subkeys[2].Revoke(packet.KeyCompromised, "", newConfig(3, 0)))
 	stored := certtest.ParseEntity(t, entity)
 	for paddingSize := range 10 {
 		var padded []byte
 		for rest := original.Bytes(); len(rest) > 0; {
 			next, remaining, err := pgppacket.Cut(rest)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if rest = remaining; next.Tag == pgppacket.TagPublicKey || next.Tag == pgppacket.TagPublicSubkey {
 				next.Body = slices.Concat(next.Body, make([]byte, paddingSize))
 			}
 			padded = pgppacket.Append(padded, next.Tag, next.Body)
 		}
 		parsed, err := cert.Parse(padded)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if _, changed := mergeCertificates(t, stored, parsed); changed || !bytes.Equal(parsed.Bytes(), original.Bytes()) {
 			t.Fatalf("%d bytes of padding changed the certificate", paddingSize)
 		}
@@ -121,7 +115,7 @@ func TestPaddedKeyCopiesChangeNothing(t *testing.T) {
 func TestObsoleteAlgorithmsAreRefused(t *testing.T) {
 	large := new(big.Int).SetBit(big.NewInt(1), 8*1400, 1)
 	var encoded bytes.Buffer
-	requireNoError(t, packet.NewDSAPublicKey(getDay(0), &dsa.PublicKey{Parameters: dsa.Parameters{P: large, Q: large, G: big.NewInt(3)}, Y: big.NewInt(5)}).Serialize(&encoded))
+	require.NoError(t, packet.NewDSAPublicKey(getDay(0), &dsa.PublicKey{Parameters: dsa.Parameters{P: large, Q: large, G: big.NewInt(3)}, Y: big.NewInt(5)}).Serialize(&encoded))
 	if _, err := cert.Parse(encoded.Bytes()); err == nil || !strings.Contains(err.Error(), "DSA") {
 		t.Errorf("error for a DSA key is %v", err)
 	}
@@ -134,7 +128,7 @@ func TestObsoleteAlgorithmsAreRefused(t *testing.T) {
 		IssuerKeyId: &entity.PrimaryKey.KeyId, FlagsValid: true, FlagEncryptCommunications: true,
 	}
 	extended := bytes.NewBuffer(slices.Clone(original.Bytes()))
-	requireNoError(t, errors.Join(binding.SignKey(subkey, entity.PrivateKey, nil), subkey.Serialize(extended), binding.Serialize(extended)))
+	require.NoError(t, errors.Join(binding.SignKey(subkey, entity.PrivateKey, nil), subkey.Serialize(extended), binding.Serialize(extended)))
 	// An earlier release stored such subkeys.
 	if recipient, err := cert.ParseRecipient(extended.Bytes()); err != nil || recipient.Key.KeyId != entity.Subkeys[0].PublicKey.KeyId {
 		t.Errorf("the ElGamal subkey was selected; error %v", err)

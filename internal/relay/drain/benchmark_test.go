@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
@@ -115,12 +116,6 @@ func buildOwner(index int) address.Address {
 	return address.Address(fmt.Sprintf("%09x@%s", uint32(index)*2654435761, mailboxtest.Domain))
 }
 
-func (r *largeRelay) requireNoError(err error) {
-	if err != nil {
-		r.b.Fatal(err)
-	}
-}
-
 func openLargeRelay(b *testing.B) *largeRelay {
 	r := &largeRelay{b: b, directory: b.TempDir()}
 	go governor.Run(b.Context()) // The peak memory depends on its settings of the garbage collector.
@@ -138,12 +133,12 @@ func (r *largeRelay) start() {
 	timeSource, logger := clock.System(), slog.Default()
 	var err error
 	r.store, err = store.Open(r.directory, store.Options{})
-	r.requireNoError(err)
+	require.NoError(r.b, err)
 	r.accounts = account.New(account.Dependencies{Store: r.store, Clock: timeSource, Domain: mailboxtest.Domain})
 	r.mailboxes = mailbox.New(mailbox.Dependencies{Store: r.store, Accounts: r.accounts, Clock: timeSource})
-	r.requireNoError(r.mailboxes.Load(ctx))
+	require.NoError(r.b, r.mailboxes.Load(ctx))
 	r.queue, err = queue.New(ctx, queue.Options{Domain: mailboxtest.Domain, Store: r.store, Mailboxes: r.mailboxes, Transport: r, Clock: timeSource})
-	r.requireNoError(err)
+	require.NoError(r.b, err)
 	r.drains = drain.New(drain.Options{
 		GetClosingDate: shutdown.GetClosingDate,
 		Store:          r.store, Accounts: r.accounts, Mailboxes: r.mailboxes, Queue: r.queue, Clock: timeSource, Logger: logger, Duration: day,
@@ -154,8 +149,8 @@ func (r *largeRelay) start() {
 	}
 	r.stop = func() {
 		cancel()
-		r.requireNoError(services.Wait())
-		r.requireNoError(r.store.Close())
+		require.NoError(r.b, services.Wait())
+		require.NoError(r.b, r.store.Close())
 	}
 }
 
@@ -222,22 +217,22 @@ func (r *largeRelay) runForEachMover(moverCount int, run func(mover int) error) 
 			return nil
 		})
 	}
-	r.requireNoError(workers.Wait())
+	require.NoError(r.b, workers.Wait())
 }
 
 // measurePhase reports the cost per message of run, until the relay has settled.
 func (r *largeRelay) measurePhase(name string, moverCount, messageCount int, run func(mover int) error) {
 	var before, after syscall.Rusage
-	r.requireNoError(syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	require.NoError(r.b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
 	start := time.Now()
 	r.runForEachMover(moverCount, run)
 	for isSettled := false; !isSettled; time.Sleep(50 * time.Millisecond) {
 		drains, err := r.drains.GetStats(r.b.Context())
-		r.requireNoError(err)
+		require.NoError(r.b, err)
 		stats := r.store.Stats()
 		isSettled = drains.Backlogs == 0 && r.queue.Stats().PendingDeliveries == 0 && stats.CompactionsInProgress+stats.FlushesInProgress == 0
 	}
-	r.requireNoError(syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	require.NoError(r.b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 	cpuNanoseconds := after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano()
 	for unit, total := range map[string]float64{
 		"cpu-µs": float64(cpuNanoseconds) / 1000, "wall-µs": float64(time.Since(start).Microseconds()), "written-B": float64(after.Oublock-before.Oublock) * 512,

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert/certtest"
@@ -30,20 +32,13 @@ func newFixture(t *testing.T) *fixture {
 	return &fixture{relays, t, relays.CreateAccount(0), relays.CreateAccount(1), relays.CreateAccount(2), relays.CreateAccount(1)}
 }
 
-func (f *fixture) requireNoError(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatal(err)
-	}
-}
-
 // sendMail returns the messages once they are in the mailbox of recipient.
 func (f *fixture) sendMail(recipient api.Credentials, messageCount int) (messages [][]byte) {
 	f.t.Helper()
 	expectedCount := len(f.FetchMail(recipient)) + messageCount
 	for range messageCount {
 		message := relaytest.NewMail(f.t, f.sender.Address)
-		f.requireNoError(f.SubmitMail(f.sender, message, recipient.Address))
+		require.NoError(f.t, f.SubmitMail(f.sender, message, recipient.Address))
 		messages = append(messages, message)
 	}
 	f.WaitUntil("the mail is delivered", func() bool { return len(f.FetchMail(recipient)) >= expectedCount })
@@ -53,7 +48,7 @@ func (f *fixture) sendMail(recipient api.Credentials, messageCount int) (message
 func (f *fixture) startDrain(owner api.Credentials, version uint32, forwardTo ...address.Address) api.DrainStatus {
 	f.t.Helper()
 	status, err := f.API().PutDrain(f.t.Context(), owner, api.DrainRequest{ForwardTo: forwardTo, Version: version})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return status
 }
 
@@ -115,7 +110,7 @@ func TestUpdatesAreForwarded(t *testing.T) {
 	for _, mover := range []api.Credentials{f.sender, f.CreateAccount(0), f.CreateAccount(2)} {
 		upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, f.first.Address)
 		_, err := f.API().PutUpload(t.Context(), mover, upload)
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 	}
 	f.WaitUntilSettled()
 	if updateCount := len(f.FetchMail(f.third)); updateCount != 3 {
@@ -128,7 +123,7 @@ func TestFetchedUpdateIsNotStoredAgainFromAnotherTargetOfItsDrain(t *testing.T) 
 	sendUpdate := func(mover api.Credentials) {
 		upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, f.first.Address)
 		_, err := f.API().PutUpload(t.Context(), mover, upload)
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		f.WaitUntilSettled()
 	}
 	sendUpdate(f.sender)
@@ -137,7 +132,7 @@ func TestFetchedUpdateIsNotStoredAgainFromAnotherTargetOfItsDrain(t *testing.T) 
 	if updateCount := len(f.FetchMail(f.third)); updateCount != 2 {
 		t.Fatalf("the last mailbox has %d updates, expected 2", updateCount)
 	}
-	f.requireNoError(f.API().PutDevice(t.Context(), f.third, "device-1", f.GetLastCursor(f.third)))
+	require.NoError(f.t, f.API().PutDevice(t.Context(), f.third, "device-1", f.GetLastCursor(f.third)))
 	f.startDrain(f.second, 2, f.third.Address)
 	f.WaitUntilSettled()
 	f.requireMail(nil, f.third)
@@ -147,22 +142,22 @@ func TestOwnCopySurvivesAcknowledgementAndReachesReplacementTarget(t *testing.T)
 	f := newFixture(t)
 	f.startDrain(f.first, 1, f.second.Address)
 	messages := f.sendMail(f.first, 2)
-	f.requireNoError(f.API().PutDevice(t.Context(), f.first, "device-1", f.GetLastCursor(f.first)))
+	require.NoError(f.t, f.API().PutDevice(t.Context(), f.first, "device-1", f.GetLastCursor(f.first)))
 	f.startDrain(f.first, 2, f.third.Address)
 	f.requireMail(messages, f.first, f.third)
 
-	f.requireNoError(f.API().DeleteDrain(t.Context(), f.first, 3))
+	require.NoError(f.t, f.API().DeleteDrain(t.Context(), f.first, 3))
 	f.requireMail(nil, f.first)
 }
 
 func TestOutdatedRequestsChangeNothing(t *testing.T) {
 	f := newFixture(t)
 	f.startDrain(f.first, 5, f.third.Address)
-	f.requireNoError(f.API().DeleteDrain(t.Context(), f.first, 4))
+	require.NoError(f.t, f.API().DeleteDrain(t.Context(), f.first, 4))
 	if status := f.startDrain(f.first, 4, f.second.Address); !slices.Equal(status.ForwardTo, []address.Address{f.third.Address}) {
 		t.Fatalf("forward_to is %v, expected %s", status.ForwardTo, f.third.Address)
 	}
-	f.requireNoError(f.API().DeleteDrain(t.Context(), f.first, 6))
+	require.NoError(f.t, f.API().DeleteDrain(t.Context(), f.first, 6))
 	f.startDrain(f.first, 5, f.third.Address)
 	if _, err := f.API().GetDrain(t.Context(), f.first); !api.HasCode(err, api.CodeNotFound) {
 		t.Fatalf("stopped drain returned %v, expected not_found", err)
@@ -174,7 +169,7 @@ func TestOutdatedRequestsChangeNothing(t *testing.T) {
 
 func TestAddressRetiresAfterThirtyDaysAndKeepsUnfetchedMail(t *testing.T) {
 	f := newFixture(t)
-	f.requireNoError(f.API().PutDevice(t.Context(), f.first, "device-1", api.DeviceCursor{}))
+	require.NoError(f.t, f.API().PutDevice(t.Context(), f.first, "device-1", api.DeviceCursor{}))
 	f.startDrain(f.first, 1)
 	f.Clock().Jump(29 * day)
 	if status := f.startDrain(f.first, 2, f.third.Address); time.Duration(status.EndsIn) > day {
@@ -193,7 +188,7 @@ func TestAddressRetiresAfterThirtyDaysAndKeepsUnfetchedMail(t *testing.T) {
 		return api.HasCode(err, api.CodeRetired)
 	})
 
-	f.requireNoError(f.SubmitMail(f.sender, relaytest.NewMail(t, f.sender.Address), f.first.Address))
+	require.NoError(f.t, f.SubmitMail(f.sender, relaytest.NewMail(t, f.sender.Address), f.first.Address))
 	f.requireMail(messages, f.first, f.third)
 	notifications := f.FetchMail(f.sender)
 	if len(notifications) != 1 || bytes.Contains(notifications[0], []byte(f.third.Address)) {
@@ -216,7 +211,7 @@ func TestUpdateLoopsEnd(t *testing.T) {
 	for _, mover := range []api.Credentials{f.sender, f.CreateAccount(0)} {
 		upload := relaytest.NewAnnouncer(t, mover.Address).BuildUpload(certtest.InitialVersion+1, 0, f.first.Address)
 		_, err := f.API().PutUpload(t.Context(), mover, upload)
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 	}
 	f.WaitUntilSettled()
 	if updateCount := len(f.FetchMail(f.third)); updateCount != 2 {
@@ -227,7 +222,7 @@ func TestUpdateLoopsEnd(t *testing.T) {
 func TestNewRelayDiesBeforeAndAfterTheDrainEnds(t *testing.T) {
 	f := newFixture(t)
 	f.sender = f.CreateAccount(0)
-	f.requireNoError(f.API().PutDevice(t.Context(), f.first, "sleeping-device", api.DeviceCursor{}))
+	require.NoError(f.t, f.API().PutDevice(t.Context(), f.first, "sleeping-device", api.DeviceCursor{}))
 	f.startDrain(f.first, 1, f.second.Address)
 	messages := f.sendMail(f.first, 2)
 	f.requireMail(messages, f.second)
@@ -257,10 +252,10 @@ func TestFullMailboxesDelayMailAndLoseNone(t *testing.T) {
 	const messageCount = 12
 	devices := []api.Credentials{f.first, f.third}
 	for _, mailbox := range devices {
-		f.requireNoError(f.API().PutDevice(t.Context(), mailbox, "device-1", api.DeviceCursor{}))
+		require.NoError(f.t, f.API().PutDevice(t.Context(), mailbox, "device-1", api.DeviceCursor{}))
 	}
 	for range messageCount {
-		f.requireNoError(f.SubmitMail(f.sender, relaytest.NewMail(t, f.sender.Address), f.first.Address))
+		require.NoError(f.t, f.SubmitMail(f.sender, relaytest.NewMail(t, f.sender.Address), f.first.Address))
 	}
 	if storedCount := len(f.FetchMail(f.first)); storedCount != 3 {
 		t.Fatalf("the old mailbox has %d messages, expected the 3 that fit", storedCount)
@@ -268,7 +263,7 @@ func TestFullMailboxesDelayMailAndLoseNone(t *testing.T) {
 	f.WaitUntil("the new mailbox has received every message", func() bool {
 		f.Clock().Jump(time.Minute)
 		for _, mailbox := range devices {
-			f.requireNoError(f.API().PutDevice(t.Context(), mailbox, "device-1", f.GetLastCursor(mailbox)))
+			require.NoError(f.t, f.API().PutDevice(t.Context(), mailbox, "device-1", f.GetLastCursor(mailbox)))
 		}
 		return f.GetStatus(0).IsSettled()
 	})
@@ -312,9 +307,9 @@ func TestMailedOrderNeedsOwnersSignatureAndNewVersion(t *testing.T) {
 	} {
 		field, err := drainorder.FormatField(api.Credentials{Address: f.first.Address, Password: order.password},
 			api.DrainRequest{ForwardTo: []address.Address{order.target.Address}, Version: order.version})
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		message := append(field, relaytest.NewMail(t, f.sender.Address)...)
-		if f.requireNoError(f.SubmitMail(f.sender, message, f.first.Address)); order.password != f.first.Password {
+		if require.NoError(f.t, f.SubmitMail(f.sender, message, f.first.Address)); order.password != f.first.Password {
 			messages = append(messages, message) // It is ordinary mail.
 		}
 		f.WaitUntilSettled()

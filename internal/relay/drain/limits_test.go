@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
@@ -19,14 +21,14 @@ import (
 func (f *fixture) getDrain(owner api.Credentials) api.DrainStatus {
 	f.t.Helper()
 	status, err := f.API().GetDrain(f.t.Context(), owner)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return status
 }
 
 func (f *fixture) getCensus() drain.Census {
 	f.t.Helper()
 	census, err := f.Server(0).GetCensus(f.t.Context())
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return census
 }
 
@@ -52,13 +54,13 @@ func TestForwardedCopiesDoNotFillTheOldMailbox(t *testing.T) {
 				config.Limits.ChatQuotaBytes = 5 * int64(len(relaytest.NewMail(t, f.sender.Address)))
 			})
 			if hasDevice {
-				f.requireNoError(f.API().PutDevice(t.Context(), f.first, "device-1", api.DeviceCursor{}))
+				require.NoError(f.t, f.API().PutDevice(t.Context(), f.first, "device-1", api.DeviceCursor{}))
 			}
-			f.requireNoError(f.setForward(f.first, f.third.Address))
+			require.NoError(f.t, f.setForward(f.first, f.third.Address))
 			var messages [][]byte
 			for range 12 {
 				messages = append(messages, relaytest.NewMail(t, f.sender.Address))
-				f.requireNoError(f.SubmitMail(f.sender, messages[len(messages)-1], f.first.Address))
+				require.NoError(f.t, f.SubmitMail(f.sender, messages[len(messages)-1], f.first.Address))
 				f.WaitUntilSettled()
 			}
 			f.requireMail(messages, f.third)
@@ -80,9 +82,9 @@ func TestFailingForwardIsReportedAndLosesNoMail(t *testing.T) {
 	messages := f.sendMail(f.first, 2)
 	f.WaitUntil("the drain shows the refusal", func() bool { return strings.Contains(f.getDrain(f.first).Problem, "mistyped@relay3.test answers 550") })
 	messages = append(messages, relaytest.NewMail(t, f.sender.Address))
-	f.requireNoError(f.SubmitMail(f.sender, messages[2], f.first.Address))
+	require.NoError(f.t, f.SubmitMail(f.sender, messages[2], f.first.Address))
 	info, err := f.API().CreateAccount(t.Context(), f.first)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	if census := f.getCensus(); census.FailingForwards != 1 || census.FullMailboxes != 1 || !info.IsMailboxFull {
 		t.Fatalf("census is %+v and IsMailboxFull is %v, expected one failing forward and a full mailbox", census, info.IsMailboxFull)
 	}
@@ -119,7 +121,7 @@ func TestLongerDurationExtendsRunningDrainsAndForwardRevivesRetiredAddress(t *te
 	f.requireMail(messages, f.second)
 	f.Clock().Jump(16 * day)
 	f.WaitUntil("the address is retired", func() bool { return f.GetStatus(0).RetiredAddresses == 1 })
-	f.requireNoError(f.setForward(f.first, f.third.Address))
+	require.NoError(f.t, f.setForward(f.first, f.third.Address))
 	f.requireMail(append(messages, f.sendMail(f.first, 1)...), f.third)
 }
 
@@ -127,11 +129,11 @@ func TestClosingRelayConfirmsChatOnlyOnceItCanHandItOver(t *testing.T) {
 	f := newFixture(t)
 	mover := f.CreateAccount(0)
 	_, err := f.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: f.Clock().Now().Add(60 * day)})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	f.WaitUntilSettled()
 	f.Clock().Jump(10 * day)
 	message := relaytest.NewMail(t, f.sender.Address)
-	f.requireNoError(f.SubmitMail(f.sender, message, f.first.Address, mover.Address))
+	require.NoError(f.t, f.SubmitMail(f.sender, message, f.first.Address, mover.Address))
 	f.WaitUntil("the sender's relay keeps both deliveries", func() bool {
 		return slices.ContainsFunc(f.GetStatus(1).Destinations, func(destination relay.DestinationStatus) bool { return destination.DeferredDeliveries == 2 })
 	})
@@ -159,7 +161,7 @@ func TestCensusSurvivesRestartAndCountsEachUserOnce(t *testing.T) {
 	f.Clock().Jump(31 * day)
 	f.WaitUntil("the addresses are retired", func() bool { return f.GetStatus(0).RetiredAddresses == 3 })
 	f.FetchMail(returned)
-	f.requireNoError(f.SubmitMail(f.sender, relaytest.NewMail(t, f.sender.Address), later.Address))
+	require.NoError(f.t, f.SubmitMail(f.sender, relaytest.NewMail(t, f.sender.Address), later.Address))
 	f.WaitUntilSettled()
 	f.Restart(0)
 	census := f.getCensus()
@@ -173,11 +175,11 @@ func TestDrainDoesNotSignAppendedMailOfAnotherAccount(t *testing.T) {
 	f := newFixture(t)
 	f.startDrain(f.first, 1, f.third.Address)
 	session, err := fetch.Dial(t.Context(), f.Network.Network(), f.first.Address, f.first.Password)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	defer session.Close()
 	own := relaytest.NewMail(t, f.first.Address)
-	f.requireNoError(session.Append(t.Context(), own))
-	f.requireNoError(session.Append(t.Context(), relaytest.NewMail(t, f.CreateAccount(0).Address)))
+	require.NoError(f.t, session.Append(t.Context(), own))
+	require.NoError(f.t, session.Append(t.Context(), relaytest.NewMail(t, f.CreateAccount(0).Address)))
 	f.startDrain(f.first, 2, f.second.Address, f.third.Address)
 	f.requireMail([][]byte{own}, f.second, f.third)
 }
@@ -203,11 +205,11 @@ func TestSilentTargetHoldsOnlyItsWindowAndDelaysNoOther(t *testing.T) {
 	f.sender = f.CreateAccount(0)
 	const messageCount = 1400
 	session, err := fetch.Dial(t.Context(), f.Network.Network(), f.first.Address, f.first.Password)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	defer session.Close()
 	template := relaytest.NewMail(t, f.first.Address)
 	for index := range messageCount {
-		f.requireNoError(session.Append(t.Context(), bytes.Replace(template, []byte("Message-ID: <"), fmt.Append(nil, "Message-ID: <", index, "."), 1)))
+		require.NoError(f.t, session.Append(t.Context(), bytes.Replace(template, []byte("Message-ID: <"), fmt.Append(nil, "Message-ID: <", index, "."), 1)))
 	}
 	f.Stop(1)
 	f.startDrain(f.first, 1, f.second.Address, f.sender.Address)

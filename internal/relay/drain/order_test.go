@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/drainorder"
@@ -15,7 +17,7 @@ func TestMailWithAMalformedOrderIsForwarded(t *testing.T) {
 	f := newFixture(t)
 	f.startDrain(f.first, 1, f.third.Address)
 	message := append([]byte("Vostok-Drain-Order: x\r\n"), relaytest.NewMail(t, f.sender.Address)...)
-	f.requireNoError(f.SubmitMail(f.sender, message, f.first.Address))
+	require.NoError(f.t, f.SubmitMail(f.sender, message, f.first.Address))
 	f.requireMail([][]byte{message}, f.third)
 }
 
@@ -28,8 +30,8 @@ func TestOrderStartsTheDrainOfAFullMailbox(t *testing.T) {
 	messages := f.sendMail(f.first, 2)
 	request := api.DrainRequest{ForwardTo: []address.Address{f.third.Address}, Version: 1}
 	field, err := drainorder.FormatField(f.first, request)
-	f.requireNoError(err)
-	f.requireNoError(f.SubmitMail(f.sender, append(field, relaytest.NewMail(t, f.sender.Address)...), f.first.Address))
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.SubmitMail(f.sender, append(field, relaytest.NewMail(t, f.sender.Address)...), f.first.Address))
 	if status := f.getDrain(f.first); !slices.Equal(status.ForwardTo, request.ForwardTo) {
 		t.Fatalf("the drain is %+v, expected the targets %v", status, request.ForwardTo)
 	}

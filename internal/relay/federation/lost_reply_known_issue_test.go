@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/peer"
 )
@@ -27,7 +29,7 @@ func TestKnownIssueLostReplyOfAStockRelayRepeatsAnUpdate(t *testing.T) {
 	batch := buildBatch(remoteDomain, buildSlices("text", "a@remote.test"))
 	if _, err := transport.Deliver(t.Context(), batch); err != nil {
 		_, err = transport.Deliver(t.Context(), batch)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	storedCount += len(server.getReceived())
 	knownissue.ExpectFailure(t, storedCount == 1, "the relay has %d copies, expected 1", storedCount)

@@ -14,6 +14,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
@@ -43,7 +45,7 @@ func (mailHosts) LookupTXT(context.Context, string) ([]string, error) { return n
 
 func (h mailHosts) startTransport(t *testing.T) *Transport {
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority.CertificatePEM())
 	relays := network.Public(network.PublicOptions{DNS: h}).WithTLSOptions(func(config *tls.Config) {
@@ -65,9 +67,9 @@ func (h mailHosts) startTransport(t *testing.T) *Transport {
 		return client, err
 	})
 	signingKey, err := mailauth.GenerateKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	signer, err := mailauth.NewSigner("local.test", mailauth.DefaultSelector, signingKey)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	transport := New(Options{Domain: "local.test", Network: relays, Peers: peer.New(peer.Options{Domain: "local.test", Network: relays}), Signer: signer})
 	t.Cleanup(transport.Close)
 	return transport

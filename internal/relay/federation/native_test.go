@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"example.org/vostok/internal/address"
@@ -250,7 +251,7 @@ func TestEachMessageOfABatchIsCheckedOnItsOwn(t *testing.T) {
 	signed, unsigned := buildChat("carol@local.test", "signed", alice, unknown), buildChat("carol@other.test", "unsigned", alice)
 	oversized := envelope.Envelope{From: signed.From, Recipients: signed.Recipients[:1], Data: append(slices.Clone(signed.Data), make([]byte, 8<<10)...)}
 	results, err := f.sendBatch(foreign, forwarded, impersonating, cleartext, literalPacket, signed, signed, unsigned, oversized)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if codes, expected := formatCodes(results), "[[554] [250] [554] [554] [554] [250 550] [250 550] [554] [552]]"; codes != expected {
 		t.Errorf("codes are %s, expected %s", codes, expected)
 	}
@@ -267,10 +268,10 @@ func TestMXDelivAcceptsOnlySignedMailForLocalMailboxes(t *testing.T) {
 		buildChat("carol@local.test", "text", unknown, alice), buildChat("carol@local.test", "text", alice, bob),
 		buildChat("carol@local.test", "text", unknown), buildChat("carol@other.test", "text", alice),
 	)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.transport.setRoute("other.test", route{protocol: protocolMXDeliv, expiresAt: time.Now().Add(routeLifetime)})
 	foreign, err := deliverAll(t.Context(), f.transport, buildBatch("other.test", buildChat("carol@local.test", "text", "dave@other.test")))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	results = append(results, foreign...)
 	if codes, expected := formatCodes(results), "[[250 250] [452 452] [550] [554] [550]]"; codes != expected {
 		t.Errorf("codes are %s, expected %s", codes, expected)

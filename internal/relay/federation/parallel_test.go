@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
 )
@@ -61,7 +63,7 @@ func TestOnlyUpdatesUseParallelConnectionsAndEachIsSentOnce(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			server, request := &slowServer{connectionLimit: test.connectionLimit}, buildOutgoing(test.stream, messageCount)
-			requireNoError(t, request.sendEach(server.sendMessage))
+			require.NoError(t, request.sendEach(server.sendMessage))
 			distinctCount := len(slices.Compact(slices.Sorted(slices.Values(server.sequences))))
 			hasFailure := slices.ContainsFunc(request.results, func(results []envelope.Result) bool { return results[0].Code != 250 })
 			if len(server.sequences) != messageCount || distinctCount != messageCount || len(request.results) != messageCount || hasFailure {

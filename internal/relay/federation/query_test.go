@@ -9,6 +9,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/peer"
@@ -17,13 +19,13 @@ import (
 
 func TestQueryFindsTheIDsOfSlicesAndWholeMessages(t *testing.T) {
 	f := newNativeFixture(t, startTransport(t, newScriptedServer()))
-	requireNoError(t, f.Store.BeginEpoch(t.Context()))
+	require.NoError(t, f.Store.BeginEpoch(t.Context()))
 	update, chat, whole := buildSlices("update", alice, bob), buildChat("carol@local.test", "chat", alice, bob), buildSlices("whole", bob)
 	update.DeliveryIDs, chat.DeliveryIDs, whole.DeliveryIDs = []api.DeliveryID{{}, {1}}, []api.DeliveryID{{2}, {}}, []api.DeliveryID{{3}}
 	request := buildBatch(mailboxtest.Domain, update, chat, whole)
 	request.Messages[2].SendsWhole = true
 	reply, err := f.transport.Deliver(t.Context(), request)
-	if requireNoError(t, err); !reply.Lineage.Contains(reply.Position) {
+	if require.NoError(t, err); !reply.Lineage.Contains(reply.Position) {
 		t.Errorf("the batch has the position %v in the lineage %v", reply.Position, reply.Lineage)
 	}
 	request.KnownEpoch = reply.Epoch
@@ -50,7 +52,7 @@ func TestScansYieldToMailAndAreLimitedPerOperator(t *testing.T) {
 				t.Errorf("%d IDs from %s returned %v, expected a refusal: %t", idCount, sender, err, expected)
 			}
 		}
-		requireNoError(t, receiver.backlogCommits.Acquire(t.Context(), maxBacklogCommits))
+		require.NoError(t, receiver.backlogCommits.Acquire(t.Context(), maxBacklogCommits))
 		requireBusy("small.test", maxSmallQueryIDs, false)
 		requireBusy("a.large.test", maxSmallQueryIDs+1, true)
 		receiver.backlogCommits.Release(maxBacklogCommits)

@@ -10,6 +10,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/peer"
@@ -31,12 +33,12 @@ func TestEachRecentSenderIsAskedToPingOnceAfterAStart(t *testing.T) {
 		f := newNativeFixture(t, transport)
 		for _, message := range []envelope.Envelope{buildSlices("text", alice), buildChat("carol@local.test", "text", alice)} {
 			_, err := f.sendBatch(message)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		listNotified := func() (hosts []string) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 			defer cancel()
-			requireNoError(t, f.buildReceiver().RunNotices(ctx, noticeFunc(func(host string) { hosts = append(hosts, host) })))
+			require.NoError(t, f.buildReceiver().RunNotices(ctx, noticeFunc(func(host string) { hosts = append(hosts, host) })))
 			return hosts
 		}
 		recent := listNotified()

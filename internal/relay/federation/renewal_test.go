@@ -7,17 +7,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/relay/mailauth"
 )
 
 func TestForwardIsSignedAnewOnlyIfTheKeyOfItsAuthorStaysUnavailable(t *testing.T) {
 	key, err := mailauth.GenerateKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	signer, err := mailauth.NewSigner("author.test", mailauth.DefaultSelector, key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	forward := buildChat("author@author.test", "text", alice)
 	signature, err := signer.Sign(forward.Data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	forward.Data = append([]byte(signature), forward.Data...)
 
 	builder := startTransport(t, newScriptedServer()).messages
@@ -31,7 +33,7 @@ func TestForwardIsSignedAnewOnlyIfTheKeyOfItsAuthorStaysUnavailable(t *testing.T
 			queued.FirstTicket = queued.Ticket
 		}
 		message, err := builder.buildSignedMessage(t.Context(), request, queued, forward)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		message, err = builder.renewSignature(t.Context(), queued, message, false)
 		if err != nil || strings.Contains(message.signature, "noreply@") != isRetry || strings.Contains(message.signature, "\nMessage-ID: <id@localhost>") {
 			t.Errorf("with isRetry %t, the signature is %q and the error %v", isRetry, message.signature, err)

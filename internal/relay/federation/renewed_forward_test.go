@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailauth"
@@ -33,11 +35,11 @@ var errKeyWithdrawn, errNameServerDown = &net.DNSError{IsNotFound: true}, &net.D
 func newRenewalFixture(t *testing.T) *renewalFixture {
 	f := &renewalFixture{nativeFixture: newNativeFixture(t, startTransport(t, newScriptedServer())), t: t, forward: buildChat("author@author.test", "text")}
 	key, err := mailauth.GenerateKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	author, err := mailauth.NewSigner("author.test", mailauth.DefaultSelector, key)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	signature, err := author.Sign(f.forward.Data)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.forward.Data = append([]byte(signature), f.forward.Data...)
 
 	receiver, handlers := f.buildReceiver(), map[peer.Kind]peer.Handler{}
@@ -75,7 +77,7 @@ func (f *renewalFixture) sendForward(recipients []address.Address) []envelope.Re
 	batch.Messages[0].Date = time.Now().Add(-time.Hour)
 	batch.Previous, batch.Messages[0].Ticket.Sequence = f.mark, f.mark.Sequence+1
 	reply, err := f.transport.Deliver(f.t.Context(), batch)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.mark = reply.Mark
 	return listResults(batch, reply)[0]
 }
@@ -146,7 +148,7 @@ func TestRenewedForwardsShareABatch(t *testing.T) {
 	first, second := f.forward, f.forward
 	f.lookupErr, first.Recipients, second.Recipients = errKeyWithdrawn, []address.Address{alice}, []address.Address{bob}
 	_, err := f.transport.Deliver(t.Context(), buildBatch(mailboxtest.Domain, first, second))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.checkMessageCount(alice, 1)
 	f.checkMessageCount(bob, 1)
 }

@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/counter"
@@ -120,24 +122,17 @@ func newScriptedServer() *scriptedServer {
 	return &scriptedServer{extensions: []string{"STARTTLS", "PIPELINING"}, certificateDomain: remoteDomain}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startTransport returns a transport whose only peer is server.
 func startTransport(t testing.TB, server *scriptedServer) *Transport {
 	t.Helper()
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificatePEM, keyPEM, err := authority.Issue(server.certificateDomain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for {
@@ -152,13 +147,13 @@ func startTransport(t testing.TB, server *scriptedServer) *Transport {
 		CAFile: filepath.Join(t.TempDir(), "ca.pem"),
 		Relays: []network.Node{{Domain: remoteDomain, Host: "127.0.0.1", SMTPPort: listener.Addr().(*net.TCPAddr).Port}},
 	}
-	requireNoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
+	require.NoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
 	relays, err := network.FromFile(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	signingKey, err := mailauth.GenerateKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	signer, err := mailauth.NewSigner("local.test", mailauth.DefaultSelector, signingKey)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	transport := New(Options{Domain: "local.test", Network: relays, Peers: peer.New(peer.Options{Domain: "local.test", Network: relays}), Signer: signer})
 	t.Cleanup(transport.Close)
 	return transport
@@ -229,7 +224,7 @@ func TestEachRecipientGetsTheReplyThatConcernsIt(t *testing.T) {
 		server := newScriptedServer()
 		server.extensions = extensions
 		results, err := deliverAll(t.Context(), startTransport(t, server), buildBatch(remoteDomain, buildMessage("a", "unknown", "busy"), buildMessage("unknown", "busy"), buildMessage("a", "full")))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if codes, expected := formatCodes(results), "[[250 550 450] [550 450] [250 452]]"; codes != expected {
 			t.Errorf("with %q the codes are %s, expected %s", extensions, codes, expected)
 		}
@@ -245,7 +240,7 @@ func TestConnectionAndSignatureAreReused(t *testing.T) {
 	message, countBefore := buildMessage(slices.Repeat([]string{"a"}, 1000)...), counter.GetAll()["dkim_signatures"]
 	for range 3 {
 		_, err := deliverAll(t.Context(), transport, buildBatch(remoteDomain, message))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	received, signatureCount := server.getReceived(), counter.GetAll()["dkim_signatures"]-countBefore
 	if connectionCount := server.connectionCount.Load(); connectionCount != 1 || signatureCount != 1 || len(received) != 3 {
@@ -262,7 +257,7 @@ func TestStaleConnectionIsReplacedWithoutAnError(t *testing.T) {
 	transport := startTransport(t, server)
 	for range 3 {
 		_, err := deliverAll(t.Context(), transport, buildBatch(remoteDomain, buildMessage("a")))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	if received := server.getReceived(); len(received) != 3 {
 		t.Errorf("server received %d messages, expected 3", len(received))

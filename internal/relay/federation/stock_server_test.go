@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/peer"
@@ -107,7 +109,7 @@ func TestMailResumesWithoutPort25AfterAFailureOfAStockRelay(t *testing.T) {
 		for range 2 {
 			_, probeErr = transport.Deliver(t.Context(), queue.Batch{Domain: remoteDomain})
 			_, deliveryErr = deliverAll(t.Context(), transport, buildUpdateBatch())
-			requireNoError(t, errors.Join(probeErr, deliveryErr))
+			require.NoError(t, errors.Join(probeErr, deliveryErr))
 		}
 		if !slices.Equal(stock.keyPacketCounts, []int{2, 2}) {
 			t.Errorf("status %d: the messages have %v key packets, expected [2 2]", failureStatus, stock.keyPacketCounts)
@@ -123,7 +125,7 @@ func TestProbeSucceedsAtAServerThatRefusesItWithoutAnSMTPReply(t *testing.T) {
 	}
 	stock.failureStatus = http.StatusBadRequest
 	_, err := transport.Deliver(t.Context(), queue.Batch{Domain: remoteDomain})
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestProbeOfAWebSiteThatTookNoMailSucceedsOnlyOverSMTP(t *testing.T) {

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/keyupdate"
@@ -26,7 +28,7 @@ func TestBatchIsStoredOnlyAfterItsMark(t *testing.T) {
 	request.SettleVersion = 7
 	sendBatch := func(request queue.Batch) queue.Reply {
 		reply, err := f.transport.Deliver(t.Context(), request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		reply.MessageCount, reply.Position, reply.Epoch, reply.Lineage = 0, api.Position{}, 0, nil
 		return reply
 	}
@@ -61,7 +63,7 @@ func TestSliceIsSentAsASignedMessageOnRequest(t *testing.T) {
 		request := buildBatch(mailboxtest.Domain, buildSlices("text", alice))
 		f.isEarlierRelease, request.Messages[0].SendsWhole = isEarlierRelease, true
 		_, err := deliverAll(t.Context(), f.transport, request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if stored := f.ReadMessages(alice); len(stored) != 1 || !strings.HasPrefix(stored[0], "DKIM-Signature:") {
 			t.Errorf("alice has %q, expected one signed message", stored)
 		}
@@ -81,11 +83,11 @@ func TestLargeMessageIsStreamedByEveryProtocol(t *testing.T) {
 		}
 		transport.setRoute(domain, route{protocol: chosen, expiresAt: time.Now().Add(routeLifetime)})
 		body, err := f.Store.WriteBody(t.Context(), bytes.NewReader(data))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		sendBody := func(body store.Body) string {
 			message := envelope.Envelope{From: "carol@local.test", Recipients: []address.Address{alice}, Body: body}
 			results, err := deliverAll(t.Context(), transport, buildBatch(domain, message))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return formatCodes(results)
 		}
 		missingCodes, limitedCodes := sendBody(store.Body{ID: body.ID + 1024, Size: body.Size}), "[[552]]"
@@ -121,7 +123,7 @@ func FuzzStreamReceiver(f *testing.F) {
 	request := buildBatch(mailboxtest.Domain, buildSlices("text", alice, unknown), buildChat("carol@local.test", "text", bob))
 	header := streamHeader{domain: mailboxtest.Domain, stream: queue.StreamUpdate, messageCount: 2}
 	_, payload, err := fixture.transport.encodeStreamBatch(f.Context(), &outgoing{Batch: request}, header, 0)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add(payload.Head)
 	f.Add(append(binary.BigEndian.AppendUint32(nil, uint32(len(payload.Head))), payload.Head...))
 	f.Fuzz(func(t *testing.T, body []byte) {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/timing"
@@ -18,7 +20,7 @@ func (f *fixture) putStandby(number, recipientCount int) []api.TaggedRecipient {
 		upload.Groups[0].Recipients[index].ID = api.DeliveryID{byte(index + 1)}
 	}
 	_, err := f.holder.Put(f.t.Context(), formatOwner(number), upload)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return upload.Groups[0].Recipients
 }
 
@@ -44,7 +46,7 @@ func TestSlowCommitOfAPostponementIsNoFailure(t *testing.T) {
 		}
 		time.Sleep(commitDelay / 4)
 		// This shares the commit of the postponement, and outlasts that.
-		f.requireNoError(f.store.Update(t.Context(), func(*store.Tx) error {
+		require.NoError(f.t, f.store.Update(t.Context(), func(*store.Tx) error {
 			time.Sleep(timing.RoundInterval + time.Second)
 			return nil
 		}))
@@ -87,7 +89,7 @@ func TestPublicationIsNotRepeatedAndKeepsTheAlignment(t *testing.T) {
 			upload := f.buildUpload(number, 1, 3*time.Minute)
 			upload.IsPublished, upload.Groups[0].Recipients[0].Address = false, "user@"+closingRelay
 			_, err := f.holder.Put(t.Context(), formatOwner(number), upload)
-			f.requireNoError(err)
+			require.NoError(f.t, err)
 			f.holder.Publish(t.Context(), formatOwner(number), upload)
 			time.Sleep(2 * time.Second)
 		}

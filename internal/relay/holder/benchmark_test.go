@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/relay/counter"
@@ -46,7 +47,7 @@ func BenchmarkRelease(b *testing.B) {
 					return err
 				})
 			}
-			f.requireNoError(uploaders.Wait())
+			require.NoError(f.t, uploaders.Wait())
 			f.clock.Jump(dueAt.Sub(f.clock.Now()))
 			if name == "outage" {
 				f.setDown(func(domain string) bool {

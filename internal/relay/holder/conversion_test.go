@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/relay/store"
@@ -18,11 +20,11 @@ import (
 func (f *fixture) loadLegacyUpload() api.Group {
 	readFile := func(name string) []byte {
 		content, err := os.ReadFile("testdata/dcdf494-" + name + ".bin")
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		return content
 	}
 	f.stop()
-	f.requireNoError(f.store.Update(f.t.Context(), func(tx *store.Tx) error {
+	require.NoError(f.t, f.store.Update(f.t.Context(), func(tx *store.Tx) error {
 		id := identifier{formatOwner(1), 7}
 		blob, err := tx.PutBlob(readFile("group"), 1)
 		// The row names its blob as 1, before the count of 11 destinations and the first domain.
@@ -33,7 +35,7 @@ func (f *fixture) loadLegacyUpload() api.Group {
 	}))
 	f.start()
 	held, _, err := api.ReadGroup(readFile("group"))
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	skippedOrDelivered := release.TagSet{1, 5, 6, 200, 201}
 	held.Recipients = slices.DeleteFunc(held.Recipients, func(each api.TaggedRecipient) bool { return skippedOrDelivered.Contains(each.Tag) })
 	return held
@@ -43,7 +45,7 @@ func (f *fixture) requireHeldGroup(expected api.Group) {
 	var actual api.Group
 	for _, encoded := range f.getStatus(1).Groups {
 		part, _, err := api.ReadGroup(encoded)
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		part.Recipients = append(actual.Recipients, part.Recipients...)
 		actual = part
 	}
@@ -73,7 +75,7 @@ func TestUploadOfThePreviousReleaseSurvivesANewerUpload(t *testing.T) {
 		newer := f.buildUpload(1, 10, time.Minute)
 		f.setRelease(&newer, release.Release{Reference: release.Reference{Version: 8}})
 		_, err := f.holder.Put(t.Context(), formatOwner(1), newer)
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		f.requireHeldGroup(held)
 	})
 }

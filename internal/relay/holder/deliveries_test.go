@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
@@ -17,7 +19,7 @@ func (f *fixture) putUploadWithIDs(upload api.Upload) api.Upload {
 		upload.Groups[0].Recipients[index].ID = api.DeliveryID{byte(index + 1)}
 	}
 	_, err := f.holder.Put(f.t.Context(), formatOwner(1), upload)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return upload
 }
 
@@ -36,7 +38,7 @@ func TestIDIsHeldForItsAddressUntilItIsConfirmed(t *testing.T) {
 				queries = append(queries, api.DeliveryQuery{Address: each.Address, IDs: []api.DeliveryID{each.ID, recipients[(index+1)%len(recipients)].ID}})
 			}
 			answers, err := f.holder.FindDeliveries(t.Context(), formatOwner(1), queries)
-			f.requireNoError(err)
+			require.NoError(f.t, err)
 			for index, each := range recipients {
 				if actual := answers[index]; (actual[0].Status == api.DeliveryWait) != isHeld(each) || actual[1].Status != "" {
 					t.Errorf("%s has the answers %v, expected its own ID held: %t", each.Address, actual, isHeld(each))
@@ -77,11 +79,11 @@ func TestUploadWithoutIDsIsSentOnceAtTheEndOfItsHold(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		readFile := func(name string) []byte {
 			content, err := os.ReadFile("testdata/8252bf8-" + name + ".bin")
-			f.requireNoError(err)
+			require.NoError(f.t, err)
 			return content
 		}
 		f.stop()
-		f.requireNoError(f.store.Update(t.Context(), func(tx *store.Tx) error {
+		require.NoError(f.t, f.store.Update(t.Context(), func(tx *store.Tx) error {
 			id := identifier{formatOwner(1), 1}
 			stored, err := decodeUpload(id, readFile("upload"), skipIndexes)
 			for blob := store.BlobID(0); err == nil && blob < stored.groups[0].blob; {

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
@@ -67,20 +69,14 @@ func newFixture(t testing.TB, directory string, options store.Options) *fixture 
 	f := &fixture{t: t, clock: clock.New(clock.Settings{}), records: map[recordLocation]record.Record{}, marks: map[string]queue.Ticket{}}
 	var err error
 	f.store, err = store.Open(directory, options)
-	f.requireNoError(err)
-	f.requireNoError(f.store.BeginEpoch(t.Context()))
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.store.BeginEpoch(t.Context()))
 	f.start()
 	t.Cleanup(func() {
 		f.stop()
-		f.requireNoError(f.store.Close())
+		require.NoError(f.t, f.store.Close())
 	})
 	return f
-}
-
-func (f *fixture) requireNoError(err error) {
-	if f.t.Helper(); err != nil {
-		f.t.Fatal(err)
-	}
 }
 
 func (f *fixture) start() {
@@ -90,13 +86,13 @@ func (f *fixture) start() {
 		Domain: fixtureDomain, Store: f.store, Mailboxes: fixtureMailboxes{f}, Transport: f, Clock: f.clock,
 		Slots: queue.NewSlots(f.clock, fixtureDomain, 3500*time.Millisecond),
 	})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	f.holder, err = New(ctx, Options{
 		Domain: fixtureDomain, Store: f.store, Queue: f.queue, Records: f, GetEpoch: func() string { return "" },
 		QueryDeliveries: f.queryDeliveries,
 		Clock:           f.clock, ExpiryClock: f.clock.NewSteady(f.clock.Now().Add(-f.outageSum)), Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	var running sync.WaitGroup
 	running.Go(func() { _ = f.queue.Run(ctx) })
 	running.Go(func() { _ = f.holder.Run(ctx) })
@@ -245,7 +241,7 @@ func (f *fixture) buildUpload(number, recipientCount int, hold time.Duration) ap
 	slices.SortFunc(group.Recipients, func(a, b api.TaggedRecipient) int { return strings.Compare(a.Address.Domain(), b.Address.Domain()) })
 	seed[31] = 1
 	sealed, err := release.Release{Reference: release.Reference{Version: 1, ProgressKey: record.NewSigner(seed).Key()}}.Seal(signer, seed)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	first := 100 + random.IntN(fixtureRelayCount-102)
 	return api.Upload{
 		Version: 1, Hold: api.Duration(hold), RecordRelays: []string{formatRelay(first), formatRelay(first + 1), formatRelay(first + 2)},
@@ -257,6 +253,6 @@ func (f *fixture) buildUpload(number, recipientCount int, hold time.Duration) ap
 func (f *fixture) setRelease(upload *api.Upload, content release.Release) {
 	signer := record.NewSigner([32]byte{1})
 	sealed, err := content.Seal(signer, [32]byte(upload.EncryptionKey))
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	upload.Version, upload.ReleaseKey, upload.Release = content.Version, signer.Key(), sealed
 }

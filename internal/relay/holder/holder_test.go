@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/release"
@@ -28,18 +29,18 @@ func runFixture(t *testing.T, test func(t *testing.T, f *fixture)) {
 func (f *fixture) putUpload(number, recipientCount int) api.Upload {
 	upload := f.buildUpload(number, recipientCount, time.Second)
 	_, err := f.holder.Put(f.t.Context(), formatOwner(number), upload)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return upload
 }
 
 func (f *fixture) getStatus(number int) api.UploadStatus {
 	list, err := f.holder.List(f.t.Context(), formatOwner(number), true)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return list.Uploads[0]
 }
 
 func (f *fixture) countBlobs() (count int) {
-	f.requireNoError(f.store.View(f.t.Context(), func(reader store.Reader) error {
+	require.NoError(f.t, f.store.View(f.t.Context(), func(reader store.Reader) error {
 		return store.ScanBlobs(reader, func(store.BlobID) error { count++; return nil })
 	}))
 	return count

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
@@ -19,7 +20,7 @@ func TestListingOfGroupsIsBounded(t *testing.T) {
 		upload.Groups[0].Recipients[index].KeyPacket = keyPacket
 	}
 	_, err := f.holder.Put(t.Context(), formatOwner(1), upload)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	_, err = f.holder.List(t.Context(), formatOwner(1), true)
 	if refusal, isRefusal := errors.AsType[*api.Error](err); !isRefusal || refusal.Code != api.CodeTooLarge {
 		t.Errorf("List returned %v, expected a refusal of the size", err)

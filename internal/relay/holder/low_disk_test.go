@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
 )
@@ -16,7 +17,7 @@ func TestUploadIsReleasedOnALowDisk(t *testing.T) {
 		disk := vfs.NewMem()
 		f := newFixture(t, "store", store.Options{FS: disk, CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 		_, err := f.holder.Put(t.Context(), formatOwner(1), f.buildUpload(1, recipientCount, 10*time.Minute))
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 200 << 20, TotalBytes: 1 << 40})
 		time.Sleep(30 * time.Minute)
 		if count := f.countDeliveries(); count != recipientCount {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/timing"
@@ -21,7 +23,7 @@ func (f *fixture) putDeferredUploads(uploadCount, recipientCount int, cause api.
 			upload.Groups[0].Recipients[index].Address = formatOwner(1000 + index)
 		}
 		_, err := f.holder.Put(f.t.Context(), formatOwner(number), upload)
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 	}
 }
 

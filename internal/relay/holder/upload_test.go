@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
@@ -41,9 +43,9 @@ func TestDamagedGroupIsGivenUpAndCanBeUploadedAgain(t *testing.T) {
 		f := newFixture(t, directory, store.Options{})
 		upload := f.putUpload(1, recipientCount)
 		f.stop()
-		f.requireNoError(f.store.Close())
+		require.NoError(f.t, f.store.Close())
 		marker := upload.Groups[0].Recipients[0].KeyPacket
-		f.requireNoError(filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		require.NoError(f.t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 			if err != nil || entry.IsDir() {
 				return err
 			}
@@ -52,7 +54,7 @@ func TestDamagedGroupIsGivenUpAndCanBeUploadedAgain(t *testing.T) {
 		}))
 		var err error
 		f.store, err = store.Open(directory, store.Options{})
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		f.start()
 		time.Sleep(time.Minute)
 		if held := f.getStatus(1).Held; len(held) != 0 || f.countDeliveries() != 0 {

@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/relay"
@@ -39,7 +41,7 @@ func BenchmarkImport(b *testing.B) {
 		expectedCount += messageCount
 	}
 	config, err := relay.Init(b.TempDir(), relay.InitOptions{Domain: mailboxtest.Domain})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	b.ResetTimer()
 	summary, err := relay.Import(b.Context(), config.Directory, relay.ImportOptions{MailboxesDirectory: source})
 	b.StopTimer()
@@ -47,7 +49,7 @@ func BenchmarkImport(b *testing.B) {
 		b.Fatalf("summary is %+v with error %v, expected %d accounts and %d messages", summary, err, b.N, expectedCount)
 	}
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	b.ReportMetric(b.Elapsed().Seconds(), "seconds")
 	b.ReportMetric(float64(expectedCount), "messages")
 	b.ReportMetric(float64(usage.Maxrss)/1024, "peak-MiB")

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/relay/importer"
 )
 
@@ -16,7 +18,7 @@ func TestImportMergesFoldersAndReportsDiscardedMail(t *testing.T) {
 	})
 	for _, expectedCount := range []int{5, 0} {
 		summary, err := importer.Run(t.Context(), f.getOptions())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if summary.Messages != expectedCount || summary.DeletedMessages != 0 || len(summary.Problems) != 1 ||
 			!strings.Contains(summary.Problems[0].Cause, `["Deleted Messages" "Drafts" "INBOX.Trash" "Junk" "Spam" "Trash" "Trash.Old"]`) {
 			t.Errorf("the summary is %+v, expected %d new messages and one problem that names 7 folders", summary, expectedCount)

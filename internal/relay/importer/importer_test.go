@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
@@ -40,19 +42,12 @@ func newFixture(t *testing.T) fixture {
 	return fixture{mailboxtest.New(t, mailbox.Limits{}), t, t.TempDir()}
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // writeFiles replaces the directory of owner.
 func writeFiles(t testing.TB, directory string, owner address.Address, files map[string]string) {
-	requireNoError(t, os.RemoveAll(filepath.Join(directory, owner.String())))
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, owner.String())))
 	for name, content := range files {
 		path := filepath.Join(directory, owner.String(), name)
-		requireNoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600)))
+		require.NoError(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(content), 0o600)))
 	}
 }
 
@@ -73,7 +68,7 @@ func (f fixture) getOptions() importer.Options {
 func (f fixture) runImport(expectedProblems ...string) importer.Summary {
 	f.t.Helper()
 	summary, err := importer.Run(f.t.Context(), f.getOptions())
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	for _, expected := range expectedProblems {
 		if !strings.Contains(fmt.Sprint(summary.Problems), expected) {
 			f.t.Errorf("problems are %v, expected %q", summary.Problems, expected)
@@ -119,7 +114,7 @@ func TestImportKeepsPasswordUIDsFlagsAndTokens(t *testing.T) {
 	if summary := f.runImport(); summary.Messages != 0 || f.GetStatus(alice).UIDValidity != 4000000000 {
 		t.Errorf("a second run gives %+v and status %+v, expected no change and the source's UIDVALIDITY", summary, f.GetStatus(alice))
 	}
-	requireNoError(t, f.Accounts.Authenticate(t.Context(), alice, password))
+	require.NoError(t, f.Accounts.Authenticate(t.Context(), alice, password))
 	if err := f.Accounts.Authenticate(t.Context(), alice, password+"!"); !errors.Is(err, account.ErrWrongPassword) {
 		t.Errorf("a wrong password returned %v, expected ErrWrongPassword", err)
 	}
@@ -150,13 +145,13 @@ func TestLaterRunsMirrorTheSourceUntilTheRelayHasServed(t *testing.T) {
 func TestBadMailboxesAreReportedAndKeptFromStrangers(t *testing.T) {
 	f := newFixture(t)
 	const taken, noPassword = "taken@" + mailboxtest.Domain, "nopassword@" + mailboxtest.Domain
-	requireNoError(t, f.Accounts.Authenticate(t.Context(), taken, mailboxtest.Password))
+	require.NoError(t, f.Accounts.Authenticate(t.Context(), taken, mailboxtest.Password))
 	aliceFiles := map[string]string{"password": passwordHash, "dovecot-uidlist": "1 7 4\n1 a\n2 b\n3 c\n", "new/a": "a", "new/b": compressText("b")[:12], "new/c": "c"}
 	writeFiles(t, f.directory, alice, aliceFiles)
 	writeFiles(t, f.directory, bob, map[string]string{"password": passwordHash, "dovecot-uidlist": "garbage\n", "new/a": "a"})
 	writeFiles(t, f.directory, taken, map[string]string{"password": passwordHash, "new/a": "secret"})
 	writeFiles(t, f.directory, noPassword, map[string]string{"password": "{PLAIN}secret", "new/bomb": compressText(strings.Repeat("x", 3<<20))})
-	requireNoError(t, os.Symlink(filepath.Join(f.directory, taken, "new/a"), filepath.Join(f.directory, noPassword, "new/link")))
+	require.NoError(t, os.Symlink(filepath.Join(f.directory, taken, "new/a"), filepath.Join(f.directory, noPassword, "new/link")))
 	lasting := []string{"dovecot-uidlist: the header", "somebody has signed up", "SHA512-CRYPT", "twice as large", "not a regular file"}
 	f.runImport(append(lasting, "message b: unexpected EOF")...)
 	f.requireMail(alice, "1 0 a", "3 0 c")

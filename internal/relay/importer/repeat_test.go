@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
@@ -37,7 +39,7 @@ func (f fixture) recordRelayRun() {
 		f.View(func(reader store.Reader) (err error) { reading, err = uptime.Load(reader); return err })
 	}
 	cancel()
-	requireNoError(f.t, <-stopped)
+	require.NoError(f.t, <-stopped)
 }
 
 func (f fixture) requireTotals(expected mailbox.Totals) {
@@ -107,7 +109,7 @@ func TestImportMirrorsLockedAndDeletedAccountsReversibly(t *testing.T) {
 	}
 	writeFiles(t, f.directory, bob, fileSet{"password": passwordHash})
 	f.importFiles("3 V7 N1\n5 :a\n", fileSet{"new/a": "a"})
-	requireNoError(t, os.WriteFile(filepath.Join(f.directory, alice.String(), "password"), []byte("!"), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(f.directory, alice.String(), "password"), []byte("!"), 0o600))
 	f.runImport("nobody can log in")
 	requireLoginError(account.ErrWrongPassword)
 
@@ -116,7 +118,7 @@ func TestImportMirrorsLockedAndDeletedAccountsReversibly(t *testing.T) {
 	partial.runImport("another directory")
 	f.requireMail(alice, "5 0 a")
 
-	requireNoError(t, os.RemoveAll(filepath.Join(f.directory, alice.String())))
+	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, alice.String())))
 	f.runImport()
 	f.requireTotals(mailbox.Totals{Accounts: 1})
 
@@ -133,9 +135,9 @@ func TestLoginCreatesAnAccountThatAnImportHasDeleted(t *testing.T) {
 	f := newFixture(t)
 	writeFiles(t, f.directory, bob, fileSet{"password": passwordHash})
 	f.importFiles("3 V7 N1\n5 :a\n", fileSet{"new/a": "a"})
-	requireNoError(t, os.RemoveAll(filepath.Join(f.directory, alice.String())))
+	require.NoError(t, os.RemoveAll(filepath.Join(f.directory, alice.String())))
 	f.runImport()
-	requireNoError(t, f.Accounts.Authenticate(t.Context(), alice, password))
+	require.NoError(t, f.Accounts.Authenticate(t.Context(), alice, password))
 	created := f.GetStatus(alice)
 	if f.SimulatePowerLoss(); f.GetStatus(alice) != created || created.NextUID != 1 {
 		t.Errorf("the status is %+v, and %+v after a restart, expected that of a new mailbox", created, f.GetStatus(alice))

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/emersion/go-smtp"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -29,13 +30,6 @@ import (
 )
 
 const day = 24 * time.Hour
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // moveNetwork has a closing relay with the account old, the relay that it suggests, and a third with sender.
 type moveNetwork struct {
@@ -54,26 +48,26 @@ func startMoveNetwork(t *testing.T) moveNetwork {
 
 func (n moveNetwork) suggestRelays(domains ...string) {
 	_, err := n.Server(0).SetShutdown(n.t.Context(), &relay.ShutdownNotice{Date: n.Clock().Now().Add(400 * day), SuggestedRelays: domains})
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 }
 
 func (n moveNetwork) getPageURL() string { return relaytest.FindMoveLink(n.FetchQuotaLines(n.old)) }
 
 func (n moveNetwork) getPage(url string) (status int, page string) {
 	status, page, err := relaytest.SendHTTPRequest(n.t.Context(), n.Network.Network(), http.MethodGet, url)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return status, page
 }
 
 func (n moveNetwork) getSignUpLink() string {
 	link, err := relaytest.FetchSignUpLink(n.t.Context(), n.Network.Network(), n.getPageURL())
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return link
 }
 
 func (n moveNetwork) signUp(link string) api.Credentials {
 	login, err := relaytest.SignUpWithLink(n.t.Context(), n.Network.Network(), link)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return login
 }
 
@@ -89,7 +83,7 @@ func (n moveNetwork) requireRefusal(link, expected string) {
 
 func (n moveNetwork) runCommands(login api.Credentials, commands ...string) {
 	_, err := relaytest.RunIMAPCommands(n.t.Context(), n.Network.Network(), login, commands...)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 }
 
 func (n moveNetwork) selectMailbox(login api.Credentials) {
@@ -99,7 +93,7 @@ func (n moveNetwork) selectMailbox(login api.Credentials) {
 func (n moveNetwork) manageAccount(request relay.AccountRequest) relay.AccountInfo {
 	request.Address = n.old.Address.String()
 	info, err := n.Server(0).ManageAccount(n.t.Context(), request)
-	requireNoError(n.t, err)
+	require.NoError(n.t, err)
 	return info
 }
 
@@ -114,7 +108,7 @@ func (n moveNetwork) waitForTarget(login api.Credentials) {
 
 func (n moveNetwork) sendToOldAddress() []byte {
 	message := relaytest.NewMail(n.t, n.sender.Address)
-	requireNoError(n.t, n.SubmitMail(n.sender, message, n.old.Address))
+	require.NoError(n.t, n.SubmitMail(n.sender, message, n.old.Address))
 	n.WaitUntilSettled()
 	return message
 }
@@ -134,8 +128,8 @@ func (n moveNetwork) callOrigin(index int, body string) (fields struct {
 },
 ) {
 	response, err := n.NewPeer(index, n.Domain(index)).Call(n.t.Context(), n.Domain(0), peer.KindMoveLink, []byte(body))
-	requireNoError(n.t, err)
-	requireNoError(n.t, json.Unmarshal(response.Body, &fields))
+	require.NoError(n.t, err)
+	require.NoError(n.t, json.Unmarshal(response.Body, &fields))
 	return fields
 }
 
@@ -190,7 +184,7 @@ func TestUsedTokenDoesNothing(t *testing.T) {
 func TestExpiredOrGuessedTokenDoesNothing(t *testing.T) {
 	n := startMoveNetwork(t)
 	_, err := n.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Action: relay.AccountCreate, Address: "other@relay1.test"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	url, link := n.getPageURL(), n.getSignUpLink()
 	code := url[strings.LastIndex(url, ".")+1:]
 	requireInvalid := func(url, link string) {
@@ -214,7 +208,7 @@ func TestExpiredOrGuessedTokenDoesNothing(t *testing.T) {
 
 	url, link = n.getPageURL(), n.getSignUpLink()
 	_, err = n.Server(0).SetShutdown(t.Context(), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireInvalid(url, link)
 }
 
@@ -244,14 +238,14 @@ func TestOnlyTheOwnerWithoutDevicesSeesTheLink(t *testing.T) {
 	if err := n.SubmitMail(n.old, cleartext, n.sender.Address); err == nil || relaytest.FindMoveLink(err.Error()) == "" {
 		t.Errorf("a refused submission returned %v, expected the link", err)
 	}
-	requireNoError(t, n.SubmitMail(n.old, relaytest.NewMail(t, n.old.Address), n.sender.Address))
+	require.NoError(t, n.SubmitMail(n.old, relaytest.NewMail(t, n.old.Address), n.sender.Address))
 	_, landingPage := n.getPage("https://relay1.test/")
 	texts := []string{landingPage, fmt.Sprint(n.SubmitMail(api.Credentials{Address: n.old.Address, Password: "a wrong password"}, cleartext, n.sender.Address))}
 
-	requireNoError(t, n.API().PutDevice(t.Context(), n.old, "the-phone", api.DeviceCursor{}))
+	require.NoError(t, n.API().PutDevice(t.Context(), n.old, "the-phone", api.DeviceCursor{}))
 	texts = append(texts, n.FetchQuotaLines(n.old), fmt.Sprint(n.SubmitMail(n.old, cleartext, n.sender.Address)))
 	n.requireRefusal(link, invalidReason)
-	requireNoError(t, n.API().DeleteDevice(t.Context(), n.old, "the-phone"))
+	require.NoError(t, n.API().DeleteDevice(t.Context(), n.old, "the-phone"))
 
 	n.Minimize(0)
 	for _, expectedCode := range []int{550, 550, 550, 535} {
@@ -260,7 +254,7 @@ func TestOnlyTheOwnerWithoutDevicesSeesTheLink(t *testing.T) {
 			t.Errorf("the minimal relay returned %v, expected %d with the link", err, expectedCode)
 		}
 	}
-	requireNoError(t, n.SubmitMail(n.sender, relaytest.NewMail(t, n.sender.Address), n.old.Address))
+	require.NoError(t, n.SubmitMail(n.sender, relaytest.NewMail(t, n.sender.Address), n.old.Address))
 	n.WaitUntil("the sender has a bounce", func() bool { return bytes.Contains(bytes.Join(n.FetchMail(n.sender), nil), []byte("no such mailbox")) })
 	texts = append(texts, string(bytes.Join(n.FetchMail(n.sender), nil)), fmt.Sprint(n.SubmitMail(api.Credentials{Address: n.old.Address, Password: "a wrong password"}, cleartext, n.sender.Address)))
 	for _, text := range texts {
@@ -301,14 +295,14 @@ func TestSuccessorStartsTheDrainAgainAfterARestore(t *testing.T) {
 	n := startMoveNetwork(t)
 	directory, backup := n.Config(0).Directory, t.TempDir()+"/store"
 	n.Stop(0)
-	requireNoError(t, os.CopyFS(backup, os.DirFS(directory+"/store")))
+	require.NoError(t, os.CopyFS(backup, os.DirFS(directory+"/store")))
 	n.Restart(0)
 	current := n.signUp(n.getSignUpLink())
 	n.selectMailbox(current)
 	n.waitForTarget(current)
 	n.Stop(0)
-	requireNoError(t, os.RemoveAll(directory+"/store"))
-	requireNoError(t, os.CopyFS(directory+"/store", os.DirFS(backup)))
+	require.NoError(t, os.RemoveAll(directory+"/store"))
+	require.NoError(t, os.CopyFS(directory+"/store", os.DirFS(backup)))
 	n.RestartWithoutWitnesses(0)
 	n.waitWithJumps(day, func() bool { return n.listTargets() != nil })
 	n.requireMail(current, n.sendToOldAddress())
@@ -343,7 +337,7 @@ func TestMinimizeDropsNoQueuedForwardOfALinkUser(t *testing.T) {
 	n.selectMailbox(current)
 	n.waitForTarget(current)
 	n.Stop(1)
-	requireNoError(t, n.SubmitMail(n.sender, relaytest.NewMail(t, n.sender.Address), n.old.Address))
+	require.NoError(t, n.SubmitMail(n.sender, relaytest.NewMail(t, n.sender.Address), n.old.Address))
 	n.WaitUntil("the forward is queued", func() bool { return n.GetStatus(0).QueuedDeliveries > 0 })
 	n.Stop(0)
 	if _, err := relay.MinimizeInPlace(t.Context(), n.Config(0).Directory, relay.MinimizeOptions{}); !errors.Is(err, relay.ErrQueueNotEmpty) {
@@ -373,9 +367,9 @@ func TestPageGivesTheTokenOnlyToRelaysThatCanRedeemIt(t *testing.T) {
 // startWebServer returns the port of an HTTPS server without the Vostok API, as a stock relay has.
 func startWebServer(t *testing.T, authority *testnet.Authority, domain string) int {
 	certificatePEM, keyPEM, err := authority.Issue(domain)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	web := httptest.NewUnstartedServer(http.NotFoundHandler())
 	web.TLS, web.Config.ErrorLog = &tls.Config{Certificates: []tls.Certificate{certificate}}, log.New(io.Discard, "", 0)
 	web.StartTLS()

@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
 )
@@ -27,13 +29,6 @@ const (
 	// A request with this body is answered only after fixture.unblock.
 	blockingBody = "block"
 )
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // fixture has two Services that answer each request with its sender and body, and
 // a plain HTTPS server.
@@ -52,19 +47,19 @@ type fixture struct {
 
 func newFixture(t testing.TB) *fixture {
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f := &fixture{t: t, authority: authority, services: map[string]*Service{}, blocked: make(chan struct{}, 2*maxHandlers)}
 	file := network.File{CAFile: filepath.Join(t.TempDir(), "ca.pem")}
-	requireNoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
+	require.NoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
 	sockets := map[string]net.Listener{}
 	for _, domain := range []string{first, second, foreign} {
 		sockets[domain], err = net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		file.Relays = append(file.Relays, network.Node{Domain: domain, Host: "127.0.0.1", HTTPSPort: sockets[domain].Addr().(*net.TCPAddr).Port})
 	}
 	f.caFile = file.CAFile
 	f.network, err = network.FromFile(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	blocking, unblock := context.WithCancel(t.Context())
 	f.unblock = unblock
 	for domain, socket := range sockets {
@@ -106,9 +101,9 @@ func (f *fixture) serve(socket net.Listener, service *Service) {
 
 func (f *fixture) newService(authority *testnet.Authority, certifiedDomain, claimedDomain string) *Service {
 	certificatePEM, keyPEM, err := authority.Issue(certifiedDomain)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	service := New(Options{
 		Domain: claimedDomain, Network: f.network, TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}}, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -194,14 +189,14 @@ func TestRefusalsLeaveTheConnectionUsable(t *testing.T) {
 func TestOnlyTheHolderOfATrustedCertificateIsAuthenticated(t *testing.T) {
 	f := newFixture(t)
 	untrusted, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for name, impostor := range map[string]*Service{
 		"another relay's certificate": f.newService(f.authority, foreign, first),
 		"an untrusted certificate":    f.newService(untrusted, first, first),
 	} {
 		impostor.Handle(KindRecords, func(context.Context, Request) Response { return Response{Status: StatusMalformed} })
 		opened, err := impostor.openLink(t.Context(), second, true)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if response, err := opened.call(t.Context(), KindRecords, Payload{}); err != nil || response.Status != StatusUnsupported {
 			t.Errorf("a client with %s got status %#x and %v, expected StatusUnsupported", name, response.Status, err)
 		}
@@ -213,7 +208,7 @@ func TestRelaysThatConnectFromOtherAddressesKeepOneLinkEach(t *testing.T) {
 	f := newFixture(t)
 	// The Services still connect through f.network, but no address belongs to a domain.
 	empty, err := network.FromFile(network.File{CAFile: f.caFile})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.services[first].options.Network, f.services[second].options.Network = empty, empty
 	for range 3 {
 		f.checkEcho(first, second, nil)
@@ -287,8 +282,8 @@ func TestServerWithoutTheProtocolIsProbedOnAConnectionThatHTTPReuses(t *testing.
 		t.Errorf("request returned %v, expected a NoLinkError with status 404", err)
 	}
 	response, err := (&http.Client{Transport: f.services[first]}).Get("https://" + foreign)
-	requireNoError(t, err)
-	requireNoError(t, response.Body.Close())
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
 	f.requireConnectionCount(1)
 	f.foreignStatus.Store(http.StatusTooManyRequests)
 	if _, err := f.services[first].Call(t.Context(), foreign, KindRecords, nil); !errors.Is(err, network.ErrOverloaded) {
@@ -320,7 +315,7 @@ func FuzzLink(f *testing.F) {
 	dialer := fixture.network.WithTLSOptions(fixture.services[foreign].configureClient)
 	f.Fuzz(func(t *testing.T, input []byte) {
 		connection, err := dialer.DialTLS(t.Context(), second, network.HTTPS)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer connection.Close()
 		// The server may close first.
 		_, _ = connection.Write(input)
@@ -353,7 +348,7 @@ func BenchmarkRequest(b *testing.B) {
 		body := make([]byte, 256<<10)
 		for b.Loop() {
 			_, err := f.services[first].Call(b.Context(), second, KindStream, body)
-			requireNoError(b, err)
+			require.NoError(b, err)
 		}
 	})
 	for _, isPostQuantum := range []bool{false, true} {

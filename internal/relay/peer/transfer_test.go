@@ -18,6 +18,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/testnet"
@@ -53,13 +55,13 @@ func runSlowPath(t *testing.T, handler Handler, test func(*testing.T, *slowPath)
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Until(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))) // Certificates start in 2020.
 		authority, err := testnet.NewAuthority()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		file := network.File{CAFile: filepath.Join(t.TempDir(), "ca.pem"), Relays: []network.Node{
 			{Domain: second, Host: second, HTTPSPort: 1}, {Domain: foreign, Host: foreign, HTTPSPort: 1},
 		}}
-		requireNoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
+		require.NoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
 		relays, err := network.FromFile(file)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		path, f := &slowPath{}, &fixture{t: t}
 		var httpConfig *tls.Config
 		var servers sync.WaitGroup
@@ -106,9 +108,9 @@ func TestLargeMessageCrossesASlowPath(t *testing.T) {
 			t.Errorf("Send returned %q and %v, expected %q", response.Body, err, expected)
 		}
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+foreign, bytes.NewReader(make([]byte, length)))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		response, err := path.sender.RoundTrip(request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer response.Body.Close()
 		if body, _ := io.ReadAll(response.Body); string(body) != expected {
 			t.Errorf("RoundTrip returned %q, expected %q", body, expected)
@@ -119,7 +121,7 @@ func TestLargeMessageCrossesASlowPath(t *testing.T) {
 func TestSilentLinkIsReplaced(t *testing.T) {
 	runSlowPath(t, func(context.Context, Request) Response { return Response{Status: StatusOK} }, func(t *testing.T, path *slowPath) {
 		_, err := path.sender.Call(t.Context(), second, KindLargeMessage, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		path.isCut.Store(true)
 		time.AfterFunc(time.Second, func() { path.isCut.Store(false) })
 		ctx, cancel := context.WithTimeout(t.Context(), silenceTimeout+2*heartbeatInterval)
@@ -139,7 +141,7 @@ func TestStalledReceiverLosesTheSendersReservation(t *testing.T) {
 		memory, payload := budget.New(8<<20), buildPayload(1<<20)
 		var err error
 		payload.Memory, err = memory.TryReserve(budget.IdentifyPeer(second), 2<<20)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		waiterErr := make(chan error)
 		go func() {
 			_, err := memory.Reserve(t.Context(), budget.IdentifyPeer(foreign), 2<<20)

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"example.org/vostok/internal/address"
@@ -33,13 +34,13 @@ func buildIdentified(class envelope.Class, text string, recipients ...address.Ad
 func (f *fixture) submit(text string, recipients ...address.Address) {
 	f.t.Helper()
 	_, err := f.tryAppend(buildIdentified(envelope.Chat, text, recipients...), Terms{Owner: sender, Origin: Origin{KindSubmission, []byte(text)}})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) findDelivery(owner address.Address, text string, recipient address.Address) DeliveryState {
 	f.t.Helper()
 	states, err := f.queue.FindDeliveries(context.Background(), owner, []api.DeliveryQuery{{Address: recipient, IDs: []api.DeliveryID{buildID(text)}}})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return states[0][0]
 }
 
@@ -114,7 +115,7 @@ func TestHandoverOfChatAndOfAHoldersUpdateIsKeptFor26Weeks(t *testing.T) {
 		f.modify(func() { f.replyCodes[bob] = 550 })
 		f.submit("chat", alice, bob)
 		_, err := f.tryAppend(buildIdentified(envelope.Update, "update", alice, bob), Terms{Owner: sender, IsTracked: true, NotAfter: f.clock.Now().Add(time.Minute)})
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		time.Sleep(10 * time.Second)
 		f.restartOnDisk(f.copyDisk())
 		f.requireState("chat", bob, DeliveryState{Failure: envelope.NewResult(550, "scripted")})
@@ -223,7 +224,7 @@ func TestLineageIsReadAgainAfterANewEpochAndOtherwiseOncePerMinute(t *testing.T)
 
 func TestHolderGetsOnlyThePositionsOfTheConfirmingEpochs(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
-		f.requireNoError(f.store.BeginEpoch(t.Context()))
+		require.NoError(f.t, f.store.BeginEpoch(t.Context()))
 		f.restart()
 		f.useRemote(two, func(r *remote) { r.lacksMarks = true })
 		ticket := f.enqueueLeased("text", alice, carol, "erin@"+localDomain)
@@ -236,7 +237,7 @@ func TestHolderGetsOnlyThePositionsOfTheConfirmingEpochs(t *testing.T) {
 			}
 		}
 		requirePositions(f.store.GetPosition())
-		f.requireNoError(f.store.BeginEpoch(t.Context()))
+		require.NoError(f.t, f.store.BeginEpoch(t.Context()))
 		f.useRemote(one, func(r *remote) { r.epoch = 2 })
 		f.enqueueLeased("later", alice)
 		time.Sleep(time.Minute)

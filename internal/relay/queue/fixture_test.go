@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -33,6 +34,7 @@ var errConnectionRefused = errors.New("connection refused")
 
 // testingT is the part of testing.T that rapid.T has too.
 type testingT interface {
+	require.TestingT
 	Helper()
 	Fatalf(format string, arguments ...any)
 }
@@ -103,22 +105,15 @@ func newFixture(t testingT) *fixture {
 	return f
 }
 
-func (f *fixture) requireNoError(err error) {
-	f.t.Helper()
-	if err != nil {
-		f.t.Fatalf("%v", err)
-	}
-}
-
 func (f *fixture) openStore() {
 	var err error
 	f.store, err = store.Open("store", store.Options{FS: f.disk, CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) close() {
 	f.stop()
-	f.requireNoError(f.store.Close())
+	require.NoError(f.t, f.store.Close())
 }
 
 func (f *fixture) startQueue() {
@@ -127,7 +122,7 @@ func (f *fixture) startQueue() {
 		Domain: localDomain, Store: f.store, Mailboxes: fixtureMailboxes{f}, Transport: f, Clock: f.clock, ExpiryClock: f.clock.NewSteady(time.Now()),
 		Slots: NewSlots(f.clock, localDomain, f.batchDelay), Memory: f.memory,
 	})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	q.HandleResults(KindSubmission, f.recordOutcomes)
 	q.HandleResults(KindDrain, f.recordOutcomes)
 	q.WatchAll(func(_ address.Address, ticket Ticket) { f.modify(func() { f.notified[ticket]++ }) })
@@ -300,7 +295,7 @@ func (f *fixture) tryAppend(message envelope.Envelope, terms Terms) (ticket Tick
 func (f *fixture) enqueue(class envelope.Class, text string, recipients ...address.Address) Ticket {
 	f.t.Helper()
 	ticket, err := f.tryAppend(buildMessage(class, text, 0, recipients...), Terms{Owner: sender, IsTracked: true, Origin: Origin{KindDrain, []byte(text)}})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return ticket
 }
 
@@ -308,7 +303,7 @@ func (f *fixture) enqueue(class envelope.Class, text string, recipients ...addre
 func (f *fixture) enqueueLeased(text string, recipients ...address.Address) Ticket {
 	f.t.Helper()
 	ticket, err := f.tryAppend(buildMessage(envelope.Update, text, 0, recipients...), Terms{Owner: sender, IsTracked: true, NotAfter: f.clock.Now().Add(2 * time.Minute)})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return ticket
 }
 
@@ -321,7 +316,7 @@ func (f *fixture) tryGetProgress(ticket Ticket) (progress Progress, err error) {
 
 // listLost returns the domains whose marks have shown the loss of a tracked message.
 func (f *fixture) listLost(ticket Ticket) (domains []string) {
-	f.requireNoError(f.store.View(context.Background(), func(reader store.Reader) error {
+	require.NoError(f.t, f.store.View(context.Background(), func(reader store.Reader) error {
 		message, err := loadTrackedMessage(reader, buildReceiptKey(sender, ticket.Sequence))
 		skipped, _ := message.listExceptions(&Progress{})
 		f.queue.mutex.Lock()
@@ -340,7 +335,7 @@ func (f *fixture) listLost(ticket Ticket) (domains []string) {
 func (f *fixture) requireProgress(ticket Ticket, expected string) {
 	f.t.Helper()
 	progress, err := f.tryGetProgress(ticket)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	var exceptions []string
 	for recipient, result := range progress.Exceptions {
 		exceptions = append(exceptions, fmt.Sprint(recipient, ":", result.Code))
@@ -392,7 +387,7 @@ func (f *fixture) formatOutcomes(text string, recipient address.Address) string 
 }
 
 func (f *fixture) countRows(tables ...store.Table) (count int) {
-	f.requireNoError(f.store.View(context.Background(), func(reader store.Reader) (err error) {
+	require.NoError(f.t, f.store.View(context.Background(), func(reader store.Reader) (err error) {
 		for _, table := range tables {
 			err = errors.Join(err, scanTable(reader, table, func(*store.KeyDecoder, []byte) error { count++; return nil }))
 		}

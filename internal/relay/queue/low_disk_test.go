@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/envelope"
@@ -21,7 +22,7 @@ func TestRefusalIsSettledOnALowDisk(t *testing.T) {
 		f.useRemote(one, func(r *remote) { r.isDead, f.replyCodes[banned] = true, 550 })
 		for _, recipient := range []address.Address{banned, alice} {
 			_, err := f.tryAppend(buildMessage(envelope.Chat, "text", textBytes, recipient), Terms{Owner: sender, Origin: Origin{Kind: KindSubmission}})
-			f.requireNoError(err)
+			require.NoError(f.t, err)
 		}
 		time.Sleep(time.Minute)
 		f.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 30 << 20, TotalBytes: 1 << 40})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"example.org/vostok/internal/address"
@@ -155,7 +156,7 @@ func TestOldViewShowsNoDeliveryWhoseRefusalItLacks(t *testing.T) {
 		delivered := f.enqueueLeased("delivered", alice)
 		time.Sleep(2 * f.batchDelay)
 		refused := f.enqueueLeased("refused", bob)
-		f.requireNoError(f.store.View(t.Context(), func(reader store.Reader) error {
+		require.NoError(f.t, f.store.View(t.Context(), func(reader store.Reader) error {
 			time.Sleep(time.Minute)
 			first, firstErr := f.queue.GetProgress(reader, sender, delivered)
 			second, secondErr := f.queue.GetProgress(reader, sender, refused)
@@ -180,7 +181,7 @@ func (m modelMessage) listClaimed(f *fixture) (claimed []address.Address, progre
 	if errors.Is(err, ErrUnknownTicket) {
 		return nil, progress
 	}
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	for _, recipient := range m.recipients {
 		if _, isException := progress.Exceptions[recipient]; !isException && !slices.Contains(slices.Concat(progress.Pending, progress.Skipped, f.listLost(m.ticket)), recipient.Domain()) {
 			claimed = append(claimed, recipient)
@@ -226,7 +227,7 @@ func TestProgressMatchesTheDestinationsUnderFaults(t *testing.T) {
 				class, size := envelope.Class(rapid.IntRange(0, 1).Draw(t, "class")), rapid.SampledFrom([]int{0, 0, maxCopiedBytes + 1, SmallBytes + 1}).Draw(t, "size")
 				var err error
 				message.ticket, err = f.tryAppend(buildMessage(class, message.text, size, message.recipients...), terms)
-				f.requireNoError(err)
+				require.NoError(f.t, err)
 				messages = append(messages, message)
 			}
 			wait := func(t *rapid.T) {

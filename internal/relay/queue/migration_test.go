@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/store"
@@ -28,7 +29,7 @@ func TestQueueOfFormat2IsDelivered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, disk: disk}
 		f.openStore()
-		f.requireNoError(f.store.Migrate(t.Context(), []store.Migration{Migration(nil)}))
+		require.NoError(f.t, f.store.Migrate(t.Context(), []store.Migration{Migration(nil)}))
 		var delivered []string
 		dataByTicket := map[Ticket]string{}
 		transport := transportFunc(func(batch Batch) Reply {
@@ -44,13 +45,13 @@ func TestQueueOfFormat2IsDelivered(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var err error
 		f.queue, err = New(ctx, Options{Domain: "relay1.test", Store: f.store, Transport: transport, Clock: clock.New(clock.Settings{Offset: 30 * 365 * 24 * time.Hour})})
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		if count := f.queue.Stats().PendingDeliveries; count != 4 {
 			t.Errorf("%d deliveries are pending, expected 4", count)
 		}
 		finished := make(chan error)
 		go func() { finished <- f.queue.Run(ctx) }()
-		f.stop = func() { cancel(); f.requireNoError(<-finished) }
+		f.stop = func() { cancel(); require.NoError(f.t, <-finished) }
 		defer f.close()
 		f.requireEmpty()
 		chat := "ann@relay1.test[cat@relay3.test] 0 true"

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/timing"
@@ -44,13 +46,13 @@ func TestBlockedDomainIsDownUntilItIsUnblockedAndAnswers(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.enqueue(envelope.Chat, "text", outageRecipient)
 		time.Sleep(time.Minute)
-		f.requireNoError(f.queue.SetBlocked(t.Context(), one, true))
+		require.NoError(f.t, f.queue.SetBlocked(t.Context(), one, true))
 		time.Sleep(time.Second)
 		f.requireOutage(one, true)
 		f.restart()
 		time.Sleep(2 * time.Minute)
 		f.requireOutage(one, true)
-		f.requireNoError(f.queue.SetBlocked(t.Context(), one, false))
+		require.NoError(f.t, f.queue.SetBlocked(t.Context(), one, false))
 		time.Sleep(time.Second)
 		f.requireOutage(one, false)
 	})

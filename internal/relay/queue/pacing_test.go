@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/envelope"
 )
@@ -19,7 +21,7 @@ func (f *fixture) submitChat(ctx context.Context, owner address.Address, text st
 	f.queue.WaitForTurn(ctx, owner, message, func() {})
 	delay := time.Since(start)
 	_, err := f.tryAppend(message, Terms{Owner: owner, Origin: Origin{KindDrain, []byte(text)}})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	return delay
 }
 

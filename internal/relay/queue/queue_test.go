@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -96,7 +97,7 @@ func TestSilentDestinationAndLargeMailBlockNobodyAndPinNothing(t *testing.T) {
 		for index, size := range []int{0, maxCopiedBytes + 1, SmallBytes + 1, MediumBytes + 1, 0} {
 			var err error
 			ticket, err = f.tryAppend(buildMessage(envelope.Chat, fmt.Sprint(index), size, alice, carol), Terms{Owner: sender, IsTracked: true})
-			f.requireNoError(err)
+			require.NoError(f.t, err)
 			time.Sleep(10 * time.Millisecond)
 			f.requireCopies(fmt.Sprint(index), 1, carol)
 		}
@@ -126,7 +127,7 @@ func TestSmallMailFlowsWhileSlowDestinationsHoldAllMemory(t *testing.T) {
 			}
 		}
 		_, err := f.tryAppend(buildMessage(envelope.Chat, "photo", MediumBytes, alice), Terms{})
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		recipients := buildRecipients(MaxMessageRecipients, "user%d@"+one)
 		for index := range 20 {
 			f.enqueue(envelope.Class(index%2), fmt.Sprint(index), recipients...)
@@ -175,7 +176,7 @@ func TestRestartReadsNoMailForDeadDestinations(t *testing.T) {
 			f.useRemote(recipient.Domain(), func(r *remote) { r.isDead = true })
 		}
 		_, err := f.tryAppend(buildMessage(envelope.Chat, "text", 900<<10, recipients...), Terms{Owner: sender})
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		time.Sleep(2 * time.Minute)
 		countBatches := func() (count int) {
 			f.modify(func() {
@@ -256,11 +257,11 @@ func TestBodyIsSharedAndDeletedWithItsLastRecipient(t *testing.T) {
 		recipients := append(buildRecipients(2*MaxMessageRecipients+1, "user%d@"+one), buildRecipients(MaxMessageRecipients+1, "user%d@"+localDomain)...)
 		message := buildMessage(envelope.Chat, "text", 2*MediumBytes, append(recipients, carol)...)
 		body, err := f.store.WriteBody(t.Context(), bytes.NewReader(message.Data))
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		message.Data, message.Body = nil, body
 		f.useRemote(two, func(r *remote) { r.isDead, f.replyCodes[recipients[1500]] = true, 452 })
 		ticket, err := f.tryAppend(message, Terms{Owner: sender, IsTracked: true})
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		time.Sleep(2 * time.Minute)
 		f.requireProgress(ticket, "pending[two.test]down[two.test]exceptions[user1500@one.test:452]")
 		f.useRemote(two, func(r *remote) { r.isDead = false; clear(f.replyCodes) })
@@ -279,11 +280,11 @@ func TestUnreadableBodyBlocksNothingBehindIt(t *testing.T) {
 		var tickets []Ticket
 		for _, text := range []string{"before", "damaged", "after"} {
 			ticket, err := f.tryAppend(buildMessage(envelope.Chat, text, SmallBytes+1, alice), Terms{Owner: sender, IsTracked: true})
-			f.requireNoError(err)
+			require.NoError(f.t, err)
 			tickets = append(tickets, ticket)
 		}
 		time.Sleep(time.Minute)
-		f.requireNoError(f.store.Update(t.Context(), func(tx *store.Tx) error {
+		require.NoError(f.t, f.store.Update(t.Context(), func(tx *store.Tx) error {
 			key := buildStreamKey(tableBacklog, one, StreamMedium).AppendUint64(tickets[1].Sequence)
 			return scanRows(tx, key, key.End(), func(_ []byte, row *section) (bool, error) {
 				removeBlobData(tx, row.entry.Envelope.Body.ID)
@@ -302,7 +303,7 @@ func TestDamagedLogEntryBecomesAnUnknownTicket(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.stop()
 		damaged, intact := f.enqueueLeased("damaged", buildRecipients(999, "user%d@"+one)...), f.enqueueLeased("intact", buildRecipients(999, "user%d@"+one)...)
-		f.requireNoError(f.store.Update(t.Context(), func(tx *store.Tx) error {
+		require.NoError(f.t, f.store.Update(t.Context(), func(tx *store.Tx) error {
 			removeBlobData(tx, f.queue.windows[StreamUpdate].items[0].blob)
 			return nil
 		}))
@@ -353,7 +354,7 @@ func TestOwnerOverQuotaDelaysOnlyTheirOwnMailToLaggingDestinations(t *testing.T)
 		}
 		f.enqueue(envelope.Chat, "healthy", carol)
 		_, err = f.tryAppend(buildMessage(envelope.Chat, "other owner", 0, alice), Terms{Owner: "other@" + localDomain})
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		if _, err := f.queue.Purge(t.Context(), one); err != nil {
 			t.Fatal(err)
 		}
@@ -372,7 +373,7 @@ func TestPurgeAndBlockRefuseWhatIsQueued(t *testing.T) {
 		if count, err := f.queue.Purge(t.Context(), one); count != 2 || err != nil {
 			t.Errorf("Purge returned %d and %v, expected 2 deliveries", count, err)
 		}
-		f.requireNoError(f.queue.SetBlocked(t.Context(), "test", true))
+		require.NoError(f.t, f.queue.SetBlocked(t.Context(), "test", true))
 		f.restart()
 		f.queue.Probe(two) // The refusal may have ended before the restart, and then nothing else watches that domain.
 		f.requireEmpty()
@@ -382,7 +383,7 @@ func TestPurgeAndBlockRefuseWhatIsQueued(t *testing.T) {
 			t.Errorf("the purged message has the outcomes %s, or the relay has blocked itself", outcomes)
 		}
 		f.useRemote(two, func(r *remote) { r.isDead = false })
-		f.requireNoError(f.queue.SetBlocked(t.Context(), "test", false))
+		require.NoError(f.t, f.queue.SetBlocked(t.Context(), "test", false))
 		f.enqueue(envelope.Chat, "unblocked", carol)
 		f.requireEmpty()
 		f.requireCopies("unblocked", 1, carol)

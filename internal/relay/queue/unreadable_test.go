@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
@@ -27,7 +28,7 @@ func (f *fixture) reopenWithUnreadableSegments() (_ Options, repair func()) {
 		}
 		return nil
 	}))})
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	isFailing.Store(true)
 	options := f.queue.options
 	options.Store = f.store
@@ -45,7 +46,7 @@ func TestUnreadableLogEntryIsDroppedOnlyOnRequest(t *testing.T) {
 		options.DropsUnreadable = true
 		var err error
 		f.queue, err = New(t.Context(), options)
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		if _, err := f.tryGetProgress(ticket); !errors.Is(err, ErrUnknownTicket) {
 			t.Errorf("GetProgress returned %v, expected ErrUnknownTicket", err)
 		}
@@ -58,11 +59,11 @@ func TestChatThatIsUnreadableAtAStartIsReportedAndSentLater(t *testing.T) {
 		recipients := buildRecipients(1, "user%d@"+one)
 		_, err := f.tryAppend(buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, recipients...),
 			Terms{Owner: sender, IsTracked: true, Origin: Origin{KindSubmission, []byte("unreadable")}})
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		options, repair := f.reopenWithUnreadableSegments()
 		options.DropsUnreadable = true
 		_, err = New(t.Context(), options)
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		f.startQueue()
 		if time.Sleep(time.Hour); f.store.GetDisk().GetDamage().BlobCount != 1 {
 			t.Errorf("the damage is %q, expected 1 blob", f.store.GetDisk().GetDamage())
@@ -83,11 +84,11 @@ func TestChatThatIsUnreadableAtAStartIsReportedAndSentLater(t *testing.T) {
 func (f *fixture) quarantineEntry(message envelope.Envelope, terms Terms) (repair func()) {
 	f.stop()
 	_, err := f.tryAppend(message, terms)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	options, repair := f.reopenWithUnreadableSegments()
 	options.DropsUnreadable = true
 	first, err := New(context.Background(), options)
-	f.requireNoError(err)
+	require.NoError(f.t, err)
 	if f.startQueue(); first.Stats().QuarantinedMessages != f.queue.Stats().QuarantinedMessages {
 		f.t.Fatalf("the first start counts %+v, and the second %+v", first.Stats(), f.queue.Stats())
 	}
@@ -115,7 +116,7 @@ func TestPurgeRefusesQuarantinedMailOnceItIsReadable(t *testing.T) {
 			if f.requireEmpty(); f.countRows(tableQuarantine, tableQuarantinePurges) > 0 {
 				t.Error("the quarantine still has rows")
 			}
-			f.requireNoError(f.store.Verify(t.Context()))
+			require.NoError(f.t, f.store.Verify(t.Context()))
 		})
 	}
 }
@@ -138,9 +139,9 @@ func TestStatsCountAQuarantinedForward(t *testing.T) {
 func TestAbandonedForwardIsRefused(t *testing.T) {
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.quarantineEntry(buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice), Terms{Owner: sender, Origin: Origin{KindDrain, []byte("unreadable")}})
-		f.requireNoError(f.store.GetDisk().Scrub(t.Context()))
+		require.NoError(f.t, f.store.GetDisk().Scrub(t.Context()))
 		_, err := f.store.GetDisk().AbandonDamagedBlobs()
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		time.Sleep(time.Hour)
 		f.requireEmpty()
 		if outcomes := f.formatOutcomes("unreadable", ""); outcomes != "[refused]" {
@@ -169,15 +170,15 @@ func TestPurgeRefusesOnlyThoseWhomQuarantinedMailHadNotReached(t *testing.T) {
 				message := buildMessage(envelope.Chat, "unreadable", 2*maxInlineEntryBytes, alice, carol)
 				message.DeliveryIDs = []api.DeliveryID{buildID("unreadable"), buildID("unreadable")}
 				_, err := f.tryAppend(message, Terms{Owner: sender, Origin: Origin{KindSubmission, []byte("unreadable")}})
-				f.requireNoError(err)
+				require.NoError(f.t, err)
 				if time.Sleep(test.uptime); test.isSilent {
-					f.requireNoError(f.store.Update(t.Context(), func(*store.Tx) error { return nil })) // It carries the checkpoint.
+					require.NoError(f.t, f.store.Update(t.Context(), func(*store.Tx) error { return nil })) // It carries the checkpoint.
 				}
 				f.disk = f.copyDisk()
 				options, repair := f.reopenWithUnreadableSegments()
 				options.DropsUnreadable = true
 				_, err = New(t.Context(), options)
-				f.requireNoError(err)
+				require.NoError(f.t, err)
 				f.useRemote(one, func(r *remote) { r.isSilent = test.isSilent })
 				f.startQueue()
 				if count := f.countRows(tableQuarantine); count != 1 {
@@ -186,12 +187,12 @@ func TestPurgeRefusesOnlyThoseWhomQuarantinedMailHadNotReached(t *testing.T) {
 				f.requireState("unreadable", carol, DeliveryState{})
 				if test.sendsMore {
 					_, err = f.tryAppend(buildMessage(envelope.Chat, "later", 100, alice), Terms{})
-					f.requireNoError(err)
+					require.NoError(f.t, err)
 					time.Sleep(time.Minute)
 					f.requireCopies("later", 1, alice)
 				}
 				_, err = f.queue.Purge(t.Context(), one)
-				f.requireNoError(err)
+				require.NoError(f.t, err)
 				repair()
 				time.Sleep(time.Hour)
 				copyCount, state := 1, DeliveryState{} // The destination answers a query.

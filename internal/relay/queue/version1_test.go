@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/store"
 )
@@ -23,17 +25,17 @@ func TestRowsOfVersion1AreDelivered(t *testing.T) {
 			Tickets map[string]string
 		}
 		compressed, err := os.ReadFile("testdata/version-1.json.gz")
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		reader, err := gzip.NewReader(bytes.NewReader(compressed))
-		f.requireNoError(err)
-		f.requireNoError(json.NewDecoder(reader).Decode(&dump))
+		require.NoError(f.t, err)
+		require.NoError(f.t, json.NewDecoder(reader).Decode(&dump))
 		parseTicket := func(name string) (ticket Ticket) {
 			_, err := fmt.Sscanf(dump.Tickets[name], "%x-%d", &ticket.Epoch, &ticket.Sequence)
-			f.requireNoError(err)
+			require.NoError(f.t, err)
 			return ticket
 		}
 		f.stop()
-		f.requireNoError(f.store.Update(t.Context(), func(tx *store.Tx) error {
+		require.NoError(f.t, f.store.Update(t.Context(), func(tx *store.Tx) error {
 			for _, row := range dump.Rows {
 				tx.Set(row[0], row[1])
 			}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
@@ -45,7 +46,7 @@ func (c *cluster) waitUntilBatching(isExpected func(id uint64) bool) (leader, ba
 		c.put("load", "value")
 		leader, batched = 0, 0
 		for id := range c.machines {
-			requireNoError(c.t, c.getNode(id).call(func(l *loop) error {
+			require.NoError(c.t, c.getNode(id).call(func(l *loop) error {
 				if l.leadership != nil && l.leadership.batch.follower != nil {
 					leader, batched = id, l.leadership.batch.follower.id
 				}
@@ -75,7 +76,7 @@ func TestLogKeepsEntriesWhenTheStoreReusesItsBuffer(t *testing.T) {
 	c.waitUntilRedundant()
 	for id := range c.machines {
 		var cached []byte
-		requireNoError(t, c.getNode(id).call(func(l *loop) error {
+		require.NoError(t, c.getNode(id).call(func(l *loop) error {
 			for _, summary := range l.log.summaries {
 				cached = append(cached, summary.cached.GetData()...)
 			}

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -22,27 +24,27 @@ func startOnDisk(b *testing.B) *store.Store {
 	var sockets []net.Listener
 	for index := range addresses {
 		socket, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(b, err)
+		require.NoError(b, err)
 		sockets, addresses[index] = append(sockets, socket), socket.Addr().String()
 	}
 	membership, err := NewMembership(addresses)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	leaders := make(chan *store.Store, 16)
 	var node *Node
 	for index, socket := range sockets {
 		directory := b.TempDir()
 		if membership.Node = uint64(index + 1); index == 0 {
 			database, err := store.Open(filepath.Join(directory, "store"), store.Options{})
-			requireNoError(b, err)
-			requireNoError(b, errors.Join(Found(database), database.Close()))
+			require.NoError(b, err)
+			require.NoError(b, errors.Join(Found(database), database.Close()))
 		}
 		started, err := Start(Options{
 			Membership: membership, MembershipPath: filepath.Join(directory, "cluster.json"), Listener: socket,
 			StoreDirectory: filepath.Join(directory, "store"), Directory: filepath.Join(directory, "raft"),
 			Lead: func(ctx context.Context, database *store.Store) error { leaders <- database; <-ctx.Done(); return nil },
 		})
-		requireNoError(b, err)
-		b.Cleanup(func() { requireNoError(b, started.Close()) })
+		require.NoError(b, err)
+		b.Cleanup(func() { require.NoError(b, started.Close()) })
 		node = started
 	}
 	for !node.GetStatus().IsRedundant() {

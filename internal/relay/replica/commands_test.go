@@ -8,16 +8,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
 )
-
-func requireErrorText(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("error is %v, expected it to contain %q", err, expected)
-	}
-}
 
 func (c *cluster) waitForRole(observer, id uint64, role Role) {
 	c.t.Helper()
@@ -30,7 +24,7 @@ func TestReplaceRefusesToEndTheMajority(t *testing.T) {
 	c.cutPower(dead)
 	c.waitForRole(leader, dead, RoleUnreachable)
 	_, err := c.getNode(leader).Replace(t.Context(), running, "127.0.0.1:1", RefuseLoss)
-	requireErrorText(t, err, "is needed")
+	require.ErrorContains(t, err, "is needed")
 	c.put("key", "value")
 }
 
@@ -41,10 +35,10 @@ func TestReplacedMachineCannotReturnWithAnEditedFile(t *testing.T) {
 	c.cutPower(replaced)
 	c.waitForRole(leader, other, RoleFollower)
 	replacement, err := c.getNode(leader).Replace(t.Context(), replaced, "127.0.0.1:1", RefuseLoss)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.waitUntil("the third node knows the replacement", func() bool { return c.getNode(other).GetMembership().Members == replacement.Members })
 	edited.Members[replaced-1].Generation = 9
-	requireNoError(t, edited.Write(c.machines[replaced].membershipPath))
+	require.NoError(t, edited.Write(c.machines[replaced].membershipPath))
 	c.start(replaced)
 	for _, id := range []uint64{leader, other} {
 		c.waitUntil("the old machine is refused", func() bool {
@@ -62,7 +56,7 @@ func TestTwoNodesContinueOnlyWhenTold(t *testing.T) {
 	c.put("key", "value")
 	c.waitUntilRedundant()
 	_, err := c.getNode(1).ContinueWithout(t.Context(), RefuseLoss)
-	requireErrorText(t, err, "all three nodes are running")
+	require.ErrorContains(t, err, "all three nodes are running")
 	for id := range c.machines {
 		c.cutPower(id)
 	}
@@ -70,11 +64,11 @@ func TestTwoNodesContinueOnlyWhenTold(t *testing.T) {
 	c.machines[2].files = vfs.NewCrashableMem()
 	c.start(1)
 	_, err = c.getNode(1).ContinueWithout(t.Context(), RefuseLoss)
-	requireErrorText(t, err, "both other nodes are unreachable")
+	require.ErrorContains(t, err, "both other nodes are unreachable")
 	c.start(2)
 	c.waitForRole(1, 2, RoleRecovering)
 	_, err = c.getNode(1).ContinueWithout(t.Context(), RefuseLoss)
-	requireErrorText(t, err, "empty disk")
+	require.ErrorContains(t, err, "empty disk")
 
 	c.cutPower(2)
 	c.waitForRole(1, 2, RoleUnreachable)
@@ -82,7 +76,7 @@ func TestTwoNodesContinueOnlyWhenTold(t *testing.T) {
 	c.start(2)
 	c.waitForRole(1, 2, RoleRecovering)
 	_, err = c.getNode(1).ContinueWithout(t.Context(), RefuseLoss)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.requireValue("key", "value")
 	c.put("key", "later")
 	c.start(3)
@@ -99,8 +93,8 @@ func TestNodeAnnouncesOnlyItsOwnAddress(t *testing.T) {
 	expected[moved-1] = socket.Addr().String()
 	mistyped := expected
 	mistyped[other-1] = "127.0.0.1:1"
-	requireNoError(t, membership.SetAddresses(mistyped))
-	requireNoError(t, membership.Write(c.machines[moved].membershipPath))
+	require.NoError(t, membership.SetAddresses(mistyped))
+	require.NoError(t, membership.Write(c.machines[moved].membershipPath))
 	c.mutex.Lock()
 	c.machines[moved].socket = socket
 	c.mutex.Unlock()
@@ -118,23 +112,23 @@ func TestInvalidAddressesAreRefused(t *testing.T) {
 		"0.0.0.0:7400": "cannot connect", "A:7400": "both have", "https://c:7400": "too many colons",
 	} {
 		_, err := NewMembership([NodeCount]string{"a:7400", "b:7400", address})
-		requireErrorText(t, err, expected)
+		require.ErrorContains(t, err, expected)
 	}
 }
 
 func TestNodesAcceptAnotherEncodingOfTheCertificate(t *testing.T) {
 	node := &Node{options: Options{Membership: Membership{Secret: generateSecret()}}}
 	first, err := node.createCertificate()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Setenv("GODEBUG", "x509sha256skid=0")
 	second, err := node.createCertificate()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if bytes.Equal(first.Certificate[0], second.Certificate[0]) {
 		t.Fatal("the encodings are equal")
 	}
 	parsed, err := x509.ParseCertificate(first.Certificate[0])
-	requireNoError(t, err)
-	requireNoError(t, node.verifyPeerKey(tls.ConnectionState{PeerCertificates: []*x509.Certificate{parsed}}))
+	require.NoError(t, err)
+	require.NoError(t, node.verifyPeerKey(tls.ConnectionState{PeerCertificates: []*x509.Certificate{parsed}}))
 }
 
 // stopWithLaggingFollower confirms a write without one follower, and then stops all nodes.
@@ -153,7 +147,7 @@ func TestCommandsKeepTheThirdNodeWhileAnotherLacksEntries(t *testing.T) {
 		t.Run(expected, func(t *testing.T) {
 			c := startCluster(t, nil)
 			missing, damaged, lagging := c.stopWithLaggingFollower()
-			requireNoError(t, c.machines[damaged].files.RemoveAll(removedPath))
+			require.NoError(t, c.machines[damaged].files.RemoveAll(removedPath))
 			c.start(lagging)
 			for range 2 { // The second start finds only the record of the damage.
 				c.cutPower(damaged)
@@ -163,9 +157,9 @@ func TestCommandsKeepTheThirdNodeWhileAnotherLacksEntries(t *testing.T) {
 				c.waitForRole(damaged, lagging, RoleRecovering)
 				for _, id := range []uint64{damaged, lagging} {
 					_, err := c.getNode(id).ContinueWithout(t.Context(), RefuseLoss)
-					requireErrorText(t, err, expected)
+					require.ErrorContains(t, err, expected)
 					_, err = c.getNode(id).Replace(t.Context(), missing, "127.0.0.1:1", RefuseLoss)
-					requireErrorText(t, err, expected)
+					require.ErrorContains(t, err, expected)
 				}
 			}
 			c.start(missing)
@@ -183,7 +177,7 @@ func TestLeaderOfAGrowthReplacesANodeBesideAnEmptyOne(t *testing.T) {
 	c.start(2)
 	c.waitForRole(1, 2, RoleRecovering)
 	_, err := c.getNode(1).Replace(t.Context(), 3, "127.0.0.1:1", RefuseLoss)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 // startWithOnlyIntactCopyMissing leaves two recovering nodes: one has damaged blobs that it has not read, and the other lacks them.
@@ -208,10 +202,10 @@ func TestReplaceKeepsTheThirdNodeWhileAnotherHasUndetectedDamage(t *testing.T) {
 	missing, damaged, lagging := c.startWithOnlyIntactCopyMissing(map[store.BlobID][]byte{})
 	for _, id := range []uint64{lagging, damaged} {
 		_, err := c.getNode(id).Replace(t.Context(), missing, "127.0.0.1:1", RefuseLoss)
-		requireErrorText(t, err, "may have intact copies")
+		require.ErrorContains(t, err, "may have intact copies")
 	}
 	_, err := c.getNode(lagging).ContinueWithout(t.Context(), RefuseLoss)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.waitUntil("the lost node can be replaced", func() bool {
 		_, err := c.getNode(lagging).Replace(t.Context(), missing, "127.0.0.1:1", AcceptLoss)
 		return err == nil

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/store/segment"
@@ -133,7 +134,7 @@ func TestNodesWithDifferentDamagedBlobsRepairEachOther(t *testing.T) {
 	confirmed := fillCluster(c)
 	for id := range c.machines {
 		c.cutPower(id)
-		requireNoError(t, c.machines[id].files.Remove(fmt.Sprint("/store/segments/", findFullSegments(t, c.machines[id].files)[id-1])))
+		require.NoError(t, c.machines[id].files.Remove(fmt.Sprint("/store/segments/", findFullSegments(t, c.machines[id].files)[id-1])))
 	}
 	for id := range c.machines {
 		c.start(id)
@@ -143,9 +144,9 @@ func TestNodesWithDifferentDamagedBlobsRepairEachOther(t *testing.T) {
 
 func findFullSegments(t *testing.T, files vfs.FS) (found []segment.FileID) {
 	all, err := segment.OpenFiles(files, "/store", 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ids, err := all.List()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, id := range ids {
 		if size, _ := all.GetSize(id); size >= testSegmentBytes {
 			found = append(found, id)
@@ -163,7 +164,7 @@ func TestSnapshotDoesNotReplaceAnIntactBlobWithADamagedOne(t *testing.T) {
 	c.putBlobs(confirmed, 20, testSegmentBytes/4)
 	for _, id := range []uint64{leader, other} {
 		files := c.machines[id].files
-		requireNoError(t, files.Remove(fmt.Sprint("/store/segments/", findFullSegments(t, files)[0])))
+		require.NoError(t, files.Remove(fmt.Sprint("/store/segments/", findFullSegments(t, files)[0])))
 	}
 	c.start(away)
 	c.waitUntilIntact(confirmed)
@@ -258,10 +259,10 @@ func TestFounderThatLosesItsLogKnowsThatTheOthersVote(t *testing.T) {
 	c.put("key", "value")
 	c.waitUntilRedundant()
 	c.cutPower(1)
-	requireNoError(t, c.machines[1].files.RemoveAll("/store/segments"))
+	require.NoError(t, c.machines[1].files.RemoveAll("/store/segments"))
 	c.isolate(1)
 	c.start(1)
-	requireNoError(t, c.getNode(1).call(func(l *loop) error {
+	require.NoError(t, c.getNode(1).call(func(l *loop) error {
 		database := l.log.disk.NewStore(nil)
 		return errors.Join(database.ViewLocal(t.Context(), func(reader store.Reader) error {
 			loss, err := store.GetLoss(reader)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
 )
@@ -19,11 +20,11 @@ func buildDetachOptions(files vfs.FS) Options {
 func (c *cluster) viewDetached(id uint64, function func(store.Reader) error) {
 	c.t.Helper()
 	options := buildDetachOptions(c.machines[id].files)
-	requireNoError(c.t, Detach(c.t.Context(), options, AcceptLoss))
+	require.NoError(c.t, Detach(c.t.Context(), options, AcceptLoss))
 	database, err := store.Open(options.StoreDirectory, options.Store)
-	requireNoError(c.t, err)
-	defer func() { requireNoError(c.t, database.Close()) }()
-	requireNoError(c.t, database.View(c.t.Context(), function))
+	require.NoError(c.t, err)
+	defer func() { require.NoError(c.t, database.Close()) }()
+	require.NoError(c.t, database.View(c.t.Context(), function))
 }
 
 func TestShrinkingRepairsTheRemainingCopyFirst(t *testing.T) {
@@ -34,7 +35,7 @@ func TestShrinkingRepairsTheRemainingCopyFirst(t *testing.T) {
 	leader, _, _ := c.waitUntilRedundant()
 	c.removeFirstSegment(leader)
 	leader = c.retirePeers(leader)
-	requireNoError(t, c.getNode(leader).Close())
+	require.NoError(t, c.getNode(leader).Close())
 	c.viewDetached(leader, func(reader store.Reader) error {
 		for id, expected := range confirmed {
 			if actual, err := reader.GetBlob(id); !bytes.Equal(actual, expected) {
@@ -48,7 +49,7 @@ func TestShrinkingRepairsTheRemainingCopyFirst(t *testing.T) {
 func TestDetachRefusesAMissingOrEmptyStore(t *testing.T) {
 	files := vfs.NewMem()
 	for range 2 { // The first call leaves an empty store.
-		requireErrorText(t, Detach(t.Context(), buildDetachOptions(files), AcceptLoss), "is missing or empty")
+		require.ErrorContains(t, Detach(t.Context(), buildDetachOptions(files), AcceptLoss), "is missing or empty")
 	}
 }
 
@@ -60,7 +61,7 @@ func TestDetachReportsLostEntriesUnlessTheNodeHasCaughtUp(t *testing.T) {
 			_, survivor, _ := c.waitUntilRedundant()
 			c.syncLogHead(survivor)
 			c.cutPower(survivor)
-			requireNoError(t, c.machines[survivor].files.RemoveAll("/store/segments"))
+			require.NoError(t, c.machines[survivor].files.RemoveAll("/store/segments"))
 			switch name {
 			case "started alone":
 				c.isolate(survivor)
@@ -68,7 +69,7 @@ func TestDetachReportsLostEntriesUnlessTheNodeHasCaughtUp(t *testing.T) {
 			case "caught up":
 				c.start(survivor)
 				c.waitUntilRedundant()
-				requireNoError(t, c.getNode(survivor).call((*loop).tick))
+				require.NoError(t, c.getNode(survivor).call((*loop).tick))
 			}
 			c.cutPower(survivor)
 			c.viewDetached(survivor, func(reader store.Reader) error {
@@ -85,12 +86,12 @@ func TestDetachReportsLostEntriesUnlessTheNodeHasCaughtUp(t *testing.T) {
 // removeFirstSegment damages a running node without its knowledge.
 func (c *cluster) removeFirstSegment(id uint64) {
 	files := c.machines[id].files
-	requireNoError(c.t, files.Remove(fmt.Sprint("/store/segments/", findFullSegments(c.t, files)[0])))
+	require.NoError(c.t, files.Remove(fmt.Sprint("/store/segments/", findFullSegments(c.t, files)[0])))
 }
 
 // syncLogHead makes the recorded end of a node's log durable, which the system does within 30 s.
 func (c *cluster) syncLogHead(id uint64) {
 	head, err := c.machines[id].files.Open("/store/HEAD")
-	requireNoError(c.t, err)
-	requireNoError(c.t, errors.Join(head.Sync(), head.Close()))
+	require.NoError(c.t, err)
+	require.NoError(c.t, errors.Join(head.Sync(), head.Close()))
 }

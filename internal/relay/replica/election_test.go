@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -24,7 +25,7 @@ func requireStateAfterLaterTerm(t *testing.T, expected raft.StateType, prepare f
 	// The leadership can pass to another node at any time.
 	for wasLeader := false; !wasLeader; {
 		leader, follower, other := c.waitUntilRedundant()
-		requireNoError(t, c.getNode(leader).call(func(l *loop) error {
+		require.NoError(t, c.getNode(leader).call(func(l *loop) error {
 			before := l.raft.BasicStatus()
 			if wasLeader = before.RaftState == raft.StateLeader; wasLeader {
 				prepare(l, other)
@@ -80,7 +81,7 @@ func TestFollowerCampaignsEarlyOnlyWithEvidence(t *testing.T) {
 			c := startCluster(t, nil)
 			for wasFollower := false; !wasFollower; {
 				leader, follower, _ := c.waitUntilRedundant()
-				requireNoError(t, c.getNode(follower).call(func(l *loop) (err error) {
+				require.NoError(t, c.getNode(follower).call(func(l *loop) (err error) {
 					status := l.raft.BasicStatus()
 					if wasFollower = status.Lead == leader; !wasFollower {
 						return nil

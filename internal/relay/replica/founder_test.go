@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
 )
@@ -22,7 +23,7 @@ func (c *cluster) restoreFounder() {
 func (c *cluster) startFounderAlone() {
 	c.start(1)
 	_, err := c.getNode(1).ContinueWithout(c.t.Context(), RefuseLoss)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.waitForRole(1, 1, RoleLeader)
 }
 
@@ -64,16 +65,16 @@ func TestReplaceRefusesToRemoveTheOnlyVoter(t *testing.T) {
 	}
 	c.waitForRole(2, 3, RoleRecovering)
 	_, err := c.getNode(2).Replace(t.Context(), 1, "127.0.0.1:1", RefuseLoss)
-	requireErrorText(t, err, "is needed")
+	require.ErrorContains(t, err, "is needed")
 }
 
 // growAgain makes the stopped node 1 a one-node relay, and then the founder of another cluster.
 func (c *cluster) growAgain() {
 	options := buildDetachOptions(c.machines[1].files)
-	requireNoError(c.t, Detach(c.t.Context(), options, AcceptLoss))
+	require.NoError(c.t, Detach(c.t.Context(), options, AcceptLoss))
 	database, err := store.Open(options.StoreDirectory, options.Store)
-	requireNoError(c.t, err)
-	requireNoError(c.t, errors.Join(database.Update(c.t.Context(), func(tx *store.Tx) error {
+	require.NoError(c.t, err)
+	require.NoError(c.t, errors.Join(database.Update(c.t.Context(), func(tx *store.Tx) error {
 		tx.Set(buildKey("key"), []byte("written alone"))
 		return nil
 	}), Found(database), database.Close()))
@@ -111,7 +112,7 @@ func TestSoleVoterWaitsForNoRepairByAbsentNodes(t *testing.T) {
 	c.removeFirstSegment(1)
 	c.startFounderAlone()
 	_, err := c.getNode(1).RetirePeers(t.Context(), true)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	disk := c.getNode(1).GetDisk()
 	if _, err := disk.ReadBlob(disk.ListDamagedBlobs()[0]); !errors.Is(err, store.ErrBlobLost) {
 		t.Errorf("the read returned %v, expected ErrBlobLost", err)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
 	"example.org/vostok/internal/clock"
@@ -60,18 +61,11 @@ type machine struct {
 	isPoweredOff   bool
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func bindSocket(t *testing.T) *listener.Switch {
 	socket, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	result := listener.NewSwitch(socket, network.SMTP)
-	t.Cleanup(func() { requireNoError(t, result.Close()) })
+	t.Cleanup(func() { require.NoError(t, result.Close()) })
 	return result
 }
 
@@ -92,10 +86,10 @@ func newCluster(t *testing.T, configure func(*cluster)) *cluster {
 		c.machines[uint64(index+1)], addresses[index] = added, added.socket.Addr().String()
 	}
 	membership, err := NewMembership(addresses)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	database, err := store.Open("/store", store.Options{FS: c.machines[1].files})
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(Found(database), database.Close()))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(Found(database), database.Close()))
 	c.founderImage = c.copyDisk(1)
 	t.Cleanup(func() {
 		for id := range c.machines {
@@ -104,7 +98,7 @@ func newCluster(t *testing.T, configure func(*cluster)) *cluster {
 	})
 	for id, member := range c.machines {
 		membership.Node = id
-		requireNoError(t, membership.Write(member.membershipPath))
+		require.NoError(t, membership.Write(member.membershipPath))
 		c.start(id)
 	}
 	c.waitUntilRedundant()
@@ -114,7 +108,7 @@ func newCluster(t *testing.T, configure func(*cluster)) *cluster {
 func (c *cluster) start(id uint64) {
 	member := c.machines[id]
 	membership, err := ReadMembership(member.membershipPath)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("machine", id)
 	files := vfs.FS(member.files)
 	if member.wrapFiles != nil {
@@ -134,7 +128,7 @@ func (c *cluster) start(id uint64) {
 		},
 		Serve: func(service network.Service, connection net.Conn) { c.serve(id, service, connection) },
 	})
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	member.node, member.isPoweredOff = node, false

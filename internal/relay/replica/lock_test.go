@@ -4,12 +4,14 @@ import (
 	"errors"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestSecondProcessLeavesAReplacementInProgressAlone(t *testing.T) {
 	c := startCluster(t, nil)
 	node, files := c.getNode(2), c.machines[2].files
-	requireNoError(t, node.call(func(l *loop) error {
+	require.NoError(t, node.call(func(l *loop) error {
 		return l.restartEmpty(func() error {
 			deleteErr := node.deleteStore()
 			if err := Detach(t.Context(), buildDetachOptions(files), AcceptLoss); !errors.Is(err, syscall.EAGAIN) || !node.hasPath(node.buildWorkPath(acceptedDirectoryName)) {

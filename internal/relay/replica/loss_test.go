@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
 )
@@ -29,7 +30,7 @@ func (c *cluster) requireLoss(isExpected bool) {
 // Each fault takes the entries that a stopped node has acknowledged.
 var entryLosses = map[string]func(*cluster, uint64){
 	"an empty disk": func(c *cluster, id uint64) { c.machines[id].files = vfs.NewCrashableMem() },
-	"a damaged log": func(c *cluster, id uint64) { requireNoError(c.t, c.machines[id].files.RemoveAll("/store/segments")) },
+	"a damaged log": func(c *cluster, id uint64) { require.NoError(c.t, c.machines[id].files.RemoveAll("/store/segments")) },
 }
 
 func TestLossOfTwoNodesIsRecorded(t *testing.T) {
@@ -88,7 +89,7 @@ func TestContinueRecordsTheLossThatItsOperatorAccepts(t *testing.T) {
 			c.waitForRole(lagging, incomplete, RoleRecovering)
 			c.waitForRole(incomplete, lagging, RoleRecovering)
 			_, err := c.getNode(lagging).ContinueWithout(t.Context(), RefuseLoss)
-			requireErrorText(t, err, "--accept-loss")
+			require.ErrorContains(t, err, "--accept-loss")
 			c.waitUntil("the nodes continue", func() bool {
 				_, err = c.getNode(lagging).ContinueWithout(t.Context(), AcceptLoss)
 				return err == nil
@@ -106,7 +107,7 @@ func TestReplaceBesideALeaderKeepsTheOnlyIntactCopy(t *testing.T) {
 	c.isolate(leader) // Neither node repairs the other.
 	for _, id := range []uint64{leader, follower} {
 		c.removeFirstSegment(id)
-		requireNoError(t, c.getNode(id).GetDisk().Scrub(t.Context())) // Until then it can read the removed file.
+		require.NoError(t, c.getNode(id).GetDisk().Scrub(t.Context())) // Until then it can read the removed file.
 	}
 	c.heal()
 	var err error
@@ -119,7 +120,7 @@ func TestReplaceBesideALeaderKeepsTheOnlyIntactCopy(t *testing.T) {
 		}
 		return false
 	})
-	requireErrorText(t, err, "may have intact copies")
+	require.ErrorContains(t, err, "may have intact copies")
 }
 
 func TestReplaceOfTheLeaderFirstRepairsTheOthersFromIt(t *testing.T) {
@@ -149,18 +150,18 @@ func TestDetachRefusesADamagedStoreUnlessTheLossIsAccepted(t *testing.T) {
 		t.Run(expected, func(t *testing.T) {
 			c := startCluster(t, nil)
 			c.waitUntilIntact(fillCluster(c))
-			requireNoError(t, c.getNode(2).GetDisk().Flush())
+			require.NoError(t, c.getNode(2).GetDisk().Flush())
 			c.put("key", "value")
 			c.waitUntilRedundant()
 			c.syncLogHead(2)
 			c.cutPower(2)
-			requireErrorText(t, Detach(t.Context(), buildDetachOptions(c.copyDisk(2)), RefuseLoss), "the store is intact")
+			require.ErrorContains(t, Detach(t.Context(), buildDetachOptions(c.copyDisk(2)), RefuseLoss), "the store is intact")
 			damage(c, 2)
 			options := buildDetachOptions(c.machines[2].files)
 			for range 2 {
-				requireErrorText(t, Detach(t.Context(), options, RefuseLoss), expected)
+				require.ErrorContains(t, Detach(t.Context(), options, RefuseLoss), expected)
 			}
-			requireNoError(t, Detach(t.Context(), options, AcceptLoss))
+			require.NoError(t, Detach(t.Context(), options, AcceptLoss))
 		})
 	}
 }
@@ -170,7 +171,7 @@ func TestDetachOfAReplacedLeaderNeedsAnAcceptedLoss(t *testing.T) {
 	former, _, _ := c.waitUntilRedundant()
 	c.cutPower(former)
 	c.put("key", "value")
-	requireErrorText(t, Detach(t.Context(), buildDetachOptions(c.machines[former].files), RefuseLoss), "--accept-loss")
+	require.ErrorContains(t, Detach(t.Context(), buildDetachOptions(c.machines[former].files), RefuseLoss), "--accept-loss")
 	c.start(former) // The refusal has left it a node.
 	c.waitUntilApplied(former, "key")
 }
@@ -181,7 +182,7 @@ func TestContinueBesideDamagedBlobsLosesNoneOnceTheThirdNodeReturns(t *testing.T
 	confirmed := map[store.BlobID][]byte{}
 	missing, _, lagging := c.startWithOnlyIntactCopyMissing(confirmed)
 	_, err := c.getNode(lagging).ContinueWithout(t.Context(), RefuseLoss)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.put("key", "value")
 	c.start(missing)
 	c.waitUntil("each node has repaired its blobs", func() bool {

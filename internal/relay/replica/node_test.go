@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.org/vostok/internal/network"
@@ -48,7 +49,7 @@ func TestStalledLeaderReleasesItsUsers(t *testing.T) {
 	c.put("key", "old")
 	leader, _, _ := c.waitUntilRedundant()
 	blocked, resume := make(chan struct{}), make(chan struct{})
-	requireNoError(t, c.getNode(leader).enqueue(t.Context(), func(*loop) error {
+	require.NoError(t, c.getNode(leader).enqueue(t.Context(), func(*loop) error {
 		close(blocked)
 		<-resume
 		return nil
@@ -195,13 +196,13 @@ func TestReplacedMachineIsRefused(t *testing.T) {
 	leader, replaced, _ := c.waitUntilRedundant()
 	oldNode, socket := c.getNode(replaced), bindSocket(t)
 	membership, err := c.getNode(leader).Replace(t.Context(), replaced, socket.Addr().String(), RefuseLoss)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	<-oldNode.Done()
 	if err := oldNode.Close(); err == nil || !strings.Contains(err.Error(), "was replaced") {
 		t.Fatalf("the old machine stopped with %v", err)
 	}
 	member := c.machines[replaced]
-	requireNoError(t, membership.Write(member.membershipPath))
+	require.NoError(t, membership.Write(member.membershipPath))
 	c.mutex.Lock()
 	member.files, member.socket = vfs.NewCrashableMem(), socket
 	c.mutex.Unlock()
@@ -217,7 +218,7 @@ func TestNodeWithAnotherSecretIsRefused(t *testing.T) {
 	membership := c.getNode(stranger).GetMembership()
 	c.cutPower(stranger)
 	membership.Secret = make([]byte, secretLength)
-	requireNoError(t, membership.Write(c.machines[stranger].membershipPath))
+	require.NoError(t, membership.Write(c.machines[stranger].membershipPath))
 	c.start(stranger)
 	c.waitUntil("both ends refuse the certificate", func() bool {
 		return strings.Contains(c.getNode(other).GetStatus().Nodes[stranger-1].Problem, "certificate") &&
@@ -240,13 +241,13 @@ func TestFollowerForwardsConnectionWithUserAddress(t *testing.T) {
 	c.waitUntil("the leader answers through a follower", func() bool {
 		leader, follower, _ := c.waitUntilRedundant()
 		user, err := net.Dial("tcp", public.Addr().String())
-		requireNoError(t, err)
+		require.NoError(t, err)
 		defer user.Close()
 		accepted, err := public.Accept()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		c.getNode(follower).NewRouter().Route(network.IMAP, accepted)
 		fmt.Fprint(user, "hello")
-		requireNoError(t, user.(*net.TCPConn).CloseWrite())
+		require.NoError(t, user.(*net.TCPConn).CloseWrite())
 		reply, _ := io.ReadAll(user)
 		return string(reply) == fmt.Sprintf("%d imap %s hello", leader, user.LocalAddr())
 	})
@@ -280,12 +281,12 @@ func TestDetachKeepsEntriesThatWereNotApplied(t *testing.T) {
 	_, survivor, _ := c.waitUntilRedundant()
 	c.cutPower(survivor) // The store is not synced, so only the log has the write.
 	options := Options{StoreDirectory: "/store", Directory: "/raft", Store: store.Options{FS: c.machines[survivor].files}}
-	requireNoError(t, Detach(c.t.Context(), options, AcceptLoss))
+	require.NoError(t, Detach(c.t.Context(), options, AcceptLoss))
 	database, err := store.Open(options.StoreDirectory, options.Store)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	value, readErr := getValue(t.Context(), database, "key")
 	isReplicated, err := IsReplicated(database)
-	requireNoError(t, errors.Join(err, readErr, database.Close()))
+	require.NoError(t, errors.Join(err, readErr, database.Close()))
 	if value != "value" || isReplicated {
 		t.Errorf("the detached store has %q, and isReplicated is %v", value, isReplicated)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 func TestMembershipErrorsNameTheCause(t *testing.T) {
@@ -44,7 +45,7 @@ func FuzzSnapshotStaysInItsDirectory(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		files := vfs.NewMem()
-		requireNoError(t, files.MkdirAll("/staging", 0o700))
+		require.NoError(t, files.MkdirAll("/staging", 0o700))
 		_ = extractArchive(tar.NewReader(bytes.NewReader(encoded)), files, "/staging")
 		if names, err := files.List("/"); err != nil || !slices.Equal(names, []string{"staging"}) {
 			t.Errorf("the root holds %q, %v", names, err)

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -20,7 +22,7 @@ func TestBlobIsIrreparableOnlyOnceBothPeersHaveItDamaged(t *testing.T) {
 			c.isolate(first)
 			for _, id := range []uint64{first, second} {
 				c.removeFirstSegment(id)
-				requireNoError(t, c.getNode(id).GetDisk().Scrub(t.Context()))
+				require.NoError(t, c.getNode(id).GetDisk().Scrub(t.Context()))
 			}
 			c.heal()
 			if damage, err := c.getNode(first).findRepairableDamage(t.Context(), struct{}{}); err != nil || !strings.Contains(damage, "cannot be read") {

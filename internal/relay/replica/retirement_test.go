@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // retirePeers tries the nodes from first on, since the leader can change, and returns the one that remains.
@@ -35,7 +37,7 @@ func TestRetiredNodeAnswersOnlyItsSuccessorUntilItIsStopped(t *testing.T) {
 	c := startCluster(t, nil)
 	successor, retired, other := c.waitUntilRedundant()
 	_, err := c.getNode(retired).retire(t.Context(), retirement{Reason: describeShrink(successor)})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.cutPower(retired)
 	c.start(retired)
 	c.waitUntil("the retired node refuses another successor", func() bool {
@@ -65,10 +67,10 @@ func TestOtherCallsDoNotStopANodeBeforeItAnswersItsFinalRetirement(t *testing.T)
 	leaderID, followerID, _ := c.waitUntilRedundant()
 	leader, follower, request := c.getNode(leaderID), c.getNode(followerID), retirement{Reason: "removed", IsFinal: true}
 	_, err := follower.retire(t.Context(), request) // The retirement is stored, and not answered yet.
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for range probeCount {
-		requireNoError(t, leader.Call(t.Context(), followerID, callCheckComplete, struct{}{}, new(bool)))
+		require.NoError(t, leader.Call(t.Context(), followerID, callCheckComplete, struct{}{}, new(bool)))
 	}
-	requireNoError(t, leader.Call(t.Context(), followerID, callRetire, request, nil))
+	require.NoError(t, leader.Call(t.Context(), followerID, callRetire, request, nil))
 	<-follower.Done()
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -23,7 +24,7 @@ func TestLogKeepsEntriesThatAConnectedPeerLacks(t *testing.T) {
 	// The lagging node gets no entries, and stays connected to the other follower.
 	c.block(leader, lagging)
 	writeValues(4 * maxLogBytes)
-	requireNoError(t, c.getNode(other).call(func(l *loop) error {
+	require.NoError(t, c.getNode(other).call(func(l *loop) error {
 		if err := l.compactLog(); err != nil {
 			return err
 		}
@@ -45,11 +46,11 @@ func TestSnapshotSupersedesAStalledTransfer(t *testing.T) {
 		return &raftpb.Message{Type: raftpb.MsgSnap.Enum(), From: &from, To: &receiver, Term: new(c.getReport(from).Term)}
 	}
 	connection, err := c.getNode(formerLeader).dialPeer(t.Context(), receiver, kindSnapshot)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	stalled := newChannel(connection, tls.Client, c.getNode(formerLeader).tlsConfig)
-	requireNoError(t, stalled.writeMessage(newMessage(formerLeader)))
-	requireNoError(t, stalled.writer.Flush())
+	require.NoError(t, stalled.writeMessage(newMessage(formerLeader)))
+	require.NoError(t, stalled.writer.Flush())
 	c.waitUntil("the stalled transfer holds the staging directory", func() bool {
 		staging := &c.getNode(receiver).stagingMutex
 		isFree := staging.TryLock()
@@ -59,5 +60,5 @@ func TestSnapshotSupersedesAStalledTransfer(t *testing.T) {
 		return !isFree
 	})
 	sender := c.getNode(leader)
-	requireNoError(t, sender.sendSnapshot(sender.GetDisk(), receiver, newMessage(leader)))
+	require.NoError(t, sender.sendSnapshot(sender.GetDisk(), receiver, newMessage(leader)))
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
 )
@@ -40,7 +41,7 @@ func TestFollowerThatMakesRoomStaysInTheMajority(t *testing.T) {
 	remaining := getThirdNode(lagging, dead)
 	c.putBlobs(confirmed, 10, testSegmentBytes)
 	c.waitUntil("the log no longer has the missing entries", func() (isCompacted bool) {
-		requireNoError(t, c.getNode(remaining).call(func(l *loop) error {
+		require.NoError(t, c.getNode(remaining).call(func(l *loop) error {
 			isCompacted = l.log.base.Index > c.getReport(lagging).AppliedIndex+2
 			return nil
 		}))
@@ -54,9 +55,9 @@ func TestFollowerThatMakesRoomStaysInTheMajority(t *testing.T) {
 func TestSlowOrFullFollowerIsUnhealthy(t *testing.T) {
 	c := startCluster(t, nil)
 	node := c.getNode(3)
-	requireNoError(t, node.CheckFollower())
+	require.NoError(t, node.CheckFollower())
 	node.isSlow.Store(true)
-	requireErrorText(t, node.CheckFollower(), "refuses users")
+	require.ErrorContains(t, node.CheckFollower(), "refuses users")
 	node.isSlow.Store(false)
 	c.machines[3].files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 200 << 20, TotalBytes: 1 << 40})
 	c.waitUntil("the node reports its disk", func() bool { return errors.Is(node.CheckFollower(), store.ErrDiskFull) })
@@ -77,7 +78,7 @@ func TestStalledFollowerDelaysNoPurgeOfTheOthers(t *testing.T) {
 	c := startCluster(t, nil)
 	resume := make(chan struct{})
 	defer close(resume)
-	requireNoError(t, c.getNode(3).enqueue(t.Context(), func(*loop) error { <-resume; return nil }))
+	require.NoError(t, c.getNode(3).enqueue(t.Context(), func(*loop) error { <-resume; return nil }))
 	c.waitForRole(3, 3, RoleStalled)
 	c.waitForPurgeOfNode1()
 }
@@ -101,7 +102,7 @@ func (c *cluster) waitForPurgeOfNode1() {
 	c.putBlobs(confirmed, 1, 100)
 	c.waitUntil("the log of node 1 has given up the entries", func() (isReleased bool) {
 		c.clock.Jump(time.Hour)
-		requireNoError(c.t, c.getNode(1).call(func(l *loop) error {
+		require.NoError(c.t, c.getNode(1).call(func(l *loop) error {
 			isReleased = l.log.base.Index > appliedIndex
 			return nil
 		}))
@@ -131,10 +132,10 @@ func TestSnapshotReplacesAStoreThatIsAMountPoint(t *testing.T) {
 			c.cutPower(follower)
 			member := c.machines[follower]
 			names, err := member.files.List("/store")
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, name := range names {
 				if path := "/store/" + name; strings.Contains(path, removedPath) {
-					requireNoError(t, member.files.RemoveAll(path))
+					require.NoError(t, member.files.RemoveAll(path))
 				}
 			}
 			member.wrapFiles = func(files vfs.FS) vfs.FS { return mountedFS{files} }

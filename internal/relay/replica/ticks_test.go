@@ -3,6 +3,8 @@ package replica
 import (
 	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestNodesTickInStridesOnlyWhileAllThreeAreUp(t *testing.T) {
@@ -10,7 +12,7 @@ func TestNodesTickInStridesOnlyWhileAllThreeAreUp(t *testing.T) {
 	waitUntilStride := func(expected int, ids ...uint64) {
 		for _, id := range ids {
 			c.waitUntil(fmt.Sprintf("node %d has a stride of %d ticks", id, expected), func() (isExpected bool) {
-				requireNoError(t, c.getNode(id).call(func(l *loop) error {
+				require.NoError(t, c.getNode(id).call(func(l *loop) error {
 					isExpected = l.tickTimer.tickCount == expected && l.isSteady() == (expected > 1)
 					return nil
 				}))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
 )
@@ -58,7 +59,7 @@ func TestReadErrorDoesNotSetTheFoundersStoreAside(t *testing.T) {
 	}))
 	var err error
 	options.Membership, err = ReadMembership(c.machines[1].membershipPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.MembershipPath, options.Listener = c.machines[1].membershipPath, bindSocket(t).Attach()
 	if node, err := Start(options); err == nil {
 		t.Errorf("node 1 has started, and closed with the error %v", node.Close())
@@ -125,11 +126,11 @@ func (c *cluster) startAndStopWithReadErrors(id uint64, extension string, intact
 	}))
 	var err error
 	options.Membership, err = ReadMembership(c.machines[id].membershipPath)
-	requireNoError(c.t, err)
+	require.NoError(c.t, err)
 	options.MembershipPath, options.Listener = c.machines[id].membershipPath, bindSocket(c.t).Attach()
 	node, err := Start(options)
 	if hasStarted.Store(true); err == nil {
-		requireNoError(c.t, node.Close())
+		require.NoError(c.t, node.Close())
 	} else if !errors.Is(err, syscall.EIO) {
 		c.t.Fatalf("after %d intact reads Start returned %v, expected EIO", intactReadCount, err)
 	}
@@ -139,7 +140,7 @@ func (c *cluster) startAndStopWithReadErrors(id uint64, extension string, intact
 // waitUntilApplied reads the row in the Raft loop, since a snapshot closes the disk.
 func (c *cluster) waitUntilApplied(id uint64, name string) {
 	c.waitUntil("the node has the row", func() (found bool) {
-		requireNoError(c.t, c.getNode(id).call(func(l *loop) (err error) {
+		require.NoError(c.t, c.getNode(id).call(func(l *loop) (err error) {
 			_, found, err = l.log.disk.GetRow(buildKey(name))
 			return err
 		}))
@@ -161,7 +162,7 @@ func TestNodeWithAnUnreadableLogCopiesTheStoreOnlyFromTwoCompletePeers(t *testin
 	options := c.buildUnreadableLogOptions()
 	var err error
 	options.Membership, err = ReadMembership(c.machines[1].membershipPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.MembershipPath, options.Listener = c.machines[1].membershipPath, bindSocket(t).Attach()
 	if _, err := Start(options); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("beside an empty node Start returned %v, expected EIO", err)
@@ -173,7 +174,7 @@ func TestNodeWithAnUnreadableLogCopiesTheStoreOnlyFromTwoCompletePeers(t *testin
 	c.waitForRole(2, 3, RoleRecovering)
 	files := c.machines[1].files
 	badSegments, err := files.List("/store/segments")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.Store.FS = errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		_, statErr := files.Stat("/store/" + workDirectoryName + "/" + damagedDirectoryName)
 		isOldFile := statErr != nil && slices.Contains(badSegments, files.PathBase(operation.Path))
@@ -189,7 +190,7 @@ func TestNodeWithAnUnreadableLogCopiesTheStoreOnlyFromTwoCompletePeers(t *testin
 		node, err = Start(options)
 		return err == nil
 	})
-	requireNoError(t, node.Close())
+	require.NoError(t, node.Close())
 	c.start(1)
 	c.waitUntilRedundant()
 	c.requireValue("key", "value")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
 )
@@ -38,7 +39,7 @@ func TestPeersUnreadableCopyDoesNotCountAsDamaged(t *testing.T) {
 	isUnreadable.Store(true)
 	c.removeFirstSegment(1)
 	disk := c.getNode(1).GetDisk()
-	requireNoError(t, disk.Scrub(t.Context()))
+	require.NoError(t, disk.Scrub(t.Context()))
 	damaged := disk.ListDamagedBlobs()
 	c.heal()
 	for _, id := range []uint64{2, 3} {

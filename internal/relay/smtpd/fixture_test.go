@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/emersion/go-sasl"
 	"github.com/emersion/go-smtp"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
@@ -56,39 +57,32 @@ type testRelay struct {
 	inbound *Server
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newFixture(t testing.TB) *fixture {
 	t.Helper()
 	f := &fixture{t: t, clock: clock.System(), relays: map[string]*testRelay{}}
 	authority, err := testnet.NewAuthority()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	signingKey, err := mailauth.GenerateKey()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	file := network.File{CAFile: filepath.Join(t.TempDir(), "ca.pem"), TXTRecords: map[string]string{}}
-	requireNoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
+	require.NoError(t, os.WriteFile(file.CAFile, authority.CertificatePEM(), 0o600))
 	listeners := map[string][2]net.Listener{}
 	for _, user := range []address.Address{alice, bob, carol} {
 		domain := user.Domain()
 		relay := &testRelay{Options: Options{Domain: domain, Clock: f.clock, MaxMessageBytes: maxMessageBytes}}
 		relay.signer, err = mailauth.NewSigner(domain, mailauth.DefaultSelector, signingKey)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		name, value := relay.signer.GetRecord()
 		file.TXTRecords[name] = value
 		certificatePEM, keyPEM, err := authority.Issue(domain)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		relay.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}}
 		var pair [2]net.Listener
 		for index := range pair {
 			pair[index], err = net.Listen("tcp", "127.0.0.1:0")
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		file.Relays = append(file.Relays, network.Node{
 			Domain: domain, Host: "127.0.0.1",
@@ -97,7 +91,7 @@ func newFixture(t testing.TB) *fixture {
 		f.relays[domain], listeners[domain] = relay, pair
 	}
 	f.network, err = network.FromFile(file)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for domain, relay := range f.relays {
 		f.startRelay(relay, listeners[domain][0], listeners[domain][1])
 	}
@@ -111,7 +105,7 @@ func (f *fixture) startRelay(relay *testRelay, inboundListener, submissionListen
 	ctx, cancel := context.WithCancel(context.Background())
 	var err error
 	relay.Store, err = store.Open("store", store.Options{FS: vfs.NewMem(), MemTableBytes: 1 << 20})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	relay.Accounts = account.New(account.Dependencies{Store: relay.Store, Clock: f.clock, Domain: relay.Domain})
 	relay.Mailboxes = mailbox.New(mailbox.Dependencies{
 		Store: relay.Store, Accounts: relay.Accounts, Clock: f.clock, Limits: mailbox.Limits{ChatQuotaBytes: maxMessageBytes},
@@ -121,7 +115,7 @@ func (f *fixture) startRelay(relay *testRelay, inboundListener, submissionListen
 	relay.Queue, err = queue.New(ctx, queue.Options{
 		Domain: relay.Domain, Store: relay.Store, Mailboxes: relay.Mailboxes, Transport: transport, Clock: f.clock,
 	})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	relay.LookupTXT = f.network.LookupTXT
 	relay.Memory = budget.New(64 << 20)
 	relay.Gate = admission.New(relay.Store, f.clock, relay.Memory, admission.Limits{})
@@ -140,33 +134,33 @@ func (f *fixture) startRelay(relay *testRelay, inboundListener, submissionListen
 			f.t.Errorf("%d bytes are still reserved", held)
 		}
 		transport.Close()
-		requireNoError(f.t, errors.Join(closeErr, errors.Join(runErrors[:]...), relay.Store.Close()))
+		require.NoError(f.t, errors.Join(closeErr, errors.Join(runErrors[:]...), relay.Store.Close()))
 	})
 }
 
 func (f *fixture) createAccount(user address.Address) {
-	requireNoError(f.t, f.relays[user.Domain()].Accounts.Authenticate(f.t.Context(), user, testPassword))
+	require.NoError(f.t, f.relays[user.Domain()].Accounts.Authenticate(f.t.Context(), user, testPassword))
 }
 
 func (f *fixture) dialSubmission(domain string) *smtp.Client {
 	connection, err := f.network.DialTLS(f.t.Context(), domain, network.Submission)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { connection.Close() })
 	return smtp.NewClient(connection)
 }
 
 func (f *fixture) logIn(user address.Address) *smtp.Client {
 	client := f.dialSubmission(user.Domain())
-	requireNoError(f.t, client.Auth(sasl.NewPlainClient("", user.String(), testPassword)))
+	require.NoError(f.t, client.Auth(sasl.NewPlainClient("", user.String(), testPassword)))
 	return client
 }
 
 func (f *fixture) dialInbound(domain string) *smtp.Client {
 	connection, err := f.network.Dial(f.t.Context(), domain, network.SMTP)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { connection.Close() })
 	client, err := smtp.NewClientStartTLS(connection, f.network.TLSConfig(domain))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return client
 }
 
@@ -181,7 +175,7 @@ func getReplyCode(t testing.TB, err error) int {
 	if reply, isReply := errors.AsType[*smtp.SMTPError](err); isReply {
 		return reply.Code
 	}
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return 250
 }
 
@@ -197,13 +191,13 @@ func buildMessage(from address.Address, messageID string, paddingBytes int) stri
 
 func (f *fixture) signMessage(domain, data string) string {
 	signature, err := f.relays[domain].signer.Sign([]byte(data))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return signature + data
 }
 
 func (f *fixture) readMailbox(owner address.Address) (messages []envelope.Envelope) {
 	relay := f.relays[owner.Domain()]
-	requireNoError(f.t, relay.Store.View(f.t.Context(), func(reader store.Reader) error {
+	require.NoError(f.t, relay.Store.View(f.t.Context(), func(reader store.Reader) error {
 		return relay.Mailboxes.Scan(reader, owner, 1, func(message mailbox.Message) (bool, error) {
 			data, err := relay.Mailboxes.ReadMessage(reader, message)
 			messages = append(messages, envelope.Envelope{From: message.From, Class: message.Class, Data: data})

@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
@@ -26,7 +28,7 @@ var loginCommands = "EHLO client\r\nAUTH PLAIN " + base64.StdEncoding.EncodeToSt
 func sendScript(t testing.TB, connection net.Conn, script string) (codes []int) {
 	t.Helper()
 	defer connection.Close()
-	requireNoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
+	require.NoError(t, connection.SetDeadline(time.Now().Add(time.Minute)))
 	go func() {
 		if _, err := io.WriteString(connection, script); err == nil {
 			_ = connection.(*tls.Conn).CloseWrite() // It fails if the server has closed the connection.
@@ -46,7 +48,7 @@ func sendScript(t testing.TB, connection net.Conn, script string) (codes []int) 
 func (f *fixture) runSubmissionScript(t testing.TB, script string) []int {
 	t.Helper()
 	connection, err := f.network.DialTLS(t.Context(), alice.Domain(), network.Submission)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return sendScript(t, connection, loginCommands+script)[3:]
 }
 
@@ -123,12 +125,12 @@ func TestDotsAreUnstuffedAtEveryBufferOffset(t *testing.T) {
 func TestStartTLSDropsInjectedCommands(t *testing.T) {
 	f := newFixture(t)
 	socket, err := f.network.Dial(t.Context(), bob.Domain(), network.SMTP)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	replies := textproto.NewReader(bufio.NewReader(socket))
 	fmt.Fprint(socket, "STARTTLS\r\nEHLO injected\r\n")
 	for range 2 {
 		_, _, err = replies.ReadResponse(220)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	script := "MAIL FROM:<>\r\nEHLO client\r\nMAIL FROM:<>\r\nRCPT TO:<Postmaster>\r\nRCPT TO:<@route.test:bob@two.test>\r\nAUTH PLAIN\r\n"
 	if codes, expected := sendScript(t, tls.Client(socket, f.network.TLSConfig(bob.Domain())), script), []int{503, 250, 250, 250, 250, 502}; !slices.Equal(codes, expected) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/emersion/go-sasl"
 	"github.com/emersion/go-smtp"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/dsn"
@@ -32,7 +33,7 @@ func summarizeReports(t *testing.T, messages []envelope.Envelope) (lines []strin
 	t.Helper()
 	for _, message := range messages {
 		report, err := dsn.Parse(message.Data)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, recipient := range report.Recipients {
 			lines = append(lines, fmt.Sprint(report.MessageID, " ", recipient.Address, " ", recipient.Action, " ", recipient.Status))
 		}
@@ -63,7 +64,7 @@ func TestSubmissionAcceptsEveryRecipientAndReportsFailuresLater(t *testing.T) {
 
 func TestDeadRelayCausesADelayReportAndThenAFailureReport(t *testing.T) {
 	f := newFixture(t)
-	requireNoError(t, f.relays[bob.Domain()].inbound.Close())
+	require.NoError(t, f.relays[bob.Domain()].inbound.Close())
 	start := f.clock.Now()
 	expectCode(t, "submission", f.sendMail(f.logIn(alice), alice, buildMessage(alice, "m1", 10), bob), 250)
 	f.waitForMail(alice, 1, 10*time.Second)
@@ -140,7 +141,7 @@ func TestInboundRefusesRelayingAndUnauthenticatedMail(t *testing.T) {
 	expectCode(t, "no signature", f.sendMail(f.dialInbound(bob.Domain()), alice, data, bob), 554)
 	expectCode(t, "signature by another domain", f.sendMail(f.dialInbound(bob.Domain()), carol, signedByOther, bob), 554)
 	cleartext, err := f.network.Dial(t.Context(), bob.Domain(), network.SMTP)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer cleartext.Close()
 	expectCode(t, "no TLS", f.sendMail(smtp.NewClient(cleartext), alice, signed, bob), 530)
 	if messages := f.readMailbox(bob); len(messages) != 0 {
@@ -173,7 +174,7 @@ func TestForwardedMailPassesTheNextRelay(t *testing.T) {
 	relay := f.relays[bob.Domain()]
 	for _, message := range f.waitForMail(bob, 2, 0) {
 		message.From, message.Recipients = bob, []address.Address{carol}
-		requireNoError(t, relay.Store.Update(t.Context(), func(tx *store.Tx) error {
+		require.NoError(t, relay.Store.Update(t.Context(), func(tx *store.Tx) error {
 			return relay.Queue.Enqueue(tx, message, queue.Origin{})
 		}))
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 func TestAbandonedBlobKeepsItsIntactRanges(t *testing.T) {
@@ -18,7 +19,7 @@ func TestAbandonedBlobKeepsItsIntactRanges(t *testing.T) {
 		t.Fatalf("Verify returned %v, expected ErrCorrupt", err)
 	}
 	must(s.disk.AbandonDamagedBlobs())
-	requireNoError(t, s.View(t.Context(), func(reader Reader) error {
+	require.NoError(t, s.View(t.Context(), func(reader Reader) error {
 		if _, err := reader.GetBlobRange(id, 0, rangeBytes); !errors.Is(err, ErrBlobLost) {
 			t.Errorf("the damaged range returned %v, expected ErrBlobLost", err)
 		}
@@ -27,5 +28,5 @@ func TestAbandonedBlobKeepsItsIntactRanges(t *testing.T) {
 		}
 		return nil
 	}))
-	requireNoError(t, s.Verify(t.Context()))
+	require.NoError(t, s.Verify(t.Context()))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 // badSectorFS fails each read that includes one byte of the files called name.
@@ -43,11 +44,11 @@ func TestAbandonedBlobKeepsItsReadableBlocksAndLeavesItsBadFile(t *testing.T) {
 	fileSystem, data, neighbour := vfs.NewMem(), buildRandomBytes(1, 20<<10), buildRandomBytes(2, 100)
 	s := openTestStore(t, fileSystem)
 	id, neighbourID := putBlob(t, s, data), putBlob(t, s, neighbour)
-	requireNoError(t, s.Close())
-	requireNoError(t, openTestStore(t, fileSystem).Close()) // The next start reads only later segments.
+	require.NoError(t, s.Close())
+	require.NoError(t, openTestStore(t, fileSystem).Close()) // The next start reads only later segments.
 	offset := bytes.Index(readAllFiles(t, fileSystem, "store/segments")["store/segments/"+name], data[:100])
 	s = openTestStore(t, badSectorFS{fileSystem, name, int64(offset)})
-	requireNoError(t, s.disk.Scrub(t.Context()))
+	require.NoError(t, s.disk.Scrub(t.Context()))
 	if count := must(s.disk.AbandonDamagedBlobs()); count != 1 {
 		t.Fatalf("%d blobs were abandoned, expected 1", count)
 	}
@@ -60,9 +61,9 @@ func TestAbandonedBlobKeepsItsReadableBlocksAndLeavesItsBadFile(t *testing.T) {
 		t.Error("the checkpoint has the file with the bad sector")
 	}
 	copied := must(Open("copy", Options{FS: fileSystem}))
-	defer func() { requireNoError(t, copied.Close()) }()
+	defer func() { require.NoError(t, copied.Close()) }()
 	for _, database := range []*Store{s, copied} {
-		requireNoError(t, database.View(t.Context(), func(reader Reader) error {
+		require.NoError(t, database.View(t.Context(), func(reader Reader) error {
 			if _, err := reader.GetBlob(id); !errors.Is(err, ErrBlobAbandoned) {
 				t.Errorf("reading the whole blob returned %v, expected ErrBlobAbandoned", err)
 			}
@@ -82,8 +83,8 @@ func TestReadErrorInAnAbandonedBlobIsNewDamage(t *testing.T) {
 			memory, data := vfs.NewMem(), buildRandomBytes(1, 20<<10)
 			s := openTestStore(t, memory)
 			id, expected := putBlob(t, s, data), data[rangeOffset:][:rangeBytes]
-			requireNoError(t, s.Close())
-			requireNoError(t, openTestStore(t, memory).Close()) // The next start reads only later segments.
+			require.NoError(t, s.Close())
+			require.NoError(t, openTestStore(t, memory).Close()) // The next start reads only later segments.
 			stored := readAllFiles(t, memory, "store/segments")["store/segments/"+name]
 			var fileSystem vfs.FS = memory
 			if earlierDamage == "bad sector" {
@@ -92,13 +93,13 @@ func TestReadErrorInAnAbandonedBlobIsNewDamage(t *testing.T) {
 				flipFirstBit(t, memory, data[:rangeBytes])
 			}
 			s = openTestStore(t, fileSystem)
-			requireNoError(t, s.disk.Scrub(t.Context()))
+			require.NoError(t, s.disk.Scrub(t.Context()))
 			must(s.disk.AbandonDamagedBlobs())
 			if earlierDamage == "row of an earlier release" {
-				requireNoError(t, s.disk.db.Set(buildAbandonedKey(id), nil, pebble.NoSync))
-				requireNoError(t, s.disk.db.Flush())
+				require.NoError(t, s.disk.db.Set(buildAbandonedKey(id), nil, pebble.NoSync))
+				require.NoError(t, s.disk.db.Flush())
 			}
-			requireNoError(t, s.Close())
+			require.NoError(t, s.Close())
 
 			s = openTestStore(t, badSectorFS{fileSystem, name, int64(bytes.Index(stored, expected))})
 			if _, err := s.disk.readBlob(s.disk.getRows(), id, rangeOffset, rangeBytes, nil); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrBlobLost) {
@@ -111,7 +112,7 @@ func TestReadErrorInAnAbandonedBlobIsNewDamage(t *testing.T) {
 			if actual, err := copied.disk.readBlob(copied.disk.getRows(), id, rangeOffset, rangeBytes, nil); !bytes.Equal(actual, expected) {
 				t.Errorf("the checkpoint lacks the range once it is readable: %v", err)
 			}
-			requireNoError(t, copied.Close())
+			require.NoError(t, copied.Close())
 			must(s.disk.AbandonDamagedBlobs())
 			if damaged := must(s.disk.Checkpoint(t.Context(), "second copy")); len(damaged) != 0 {
 				t.Errorf("after the second acceptance the checkpoint has %d damaged blobs, expected 0", len(damaged))

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 // BenchmarkUpdate measures read-modify-write transactions on the real disk.
@@ -15,7 +17,7 @@ func BenchmarkUpdate(b *testing.B) {
 	for _, writerCount := range []int{1, 16, 256} {
 		b.Run(fmt.Sprintf("writers=%d", writerCount), func(b *testing.B) {
 			s, err := Open(b.TempDir(), Options{})
-			requireNoError(b, err)
+			require.NoError(b, err)
 			var startedCount atomic.Int64
 			var writers sync.WaitGroup
 			b.ResetTimer()
@@ -30,7 +32,7 @@ func BenchmarkUpdate(b *testing.B) {
 			}
 			writers.Wait()
 			b.StopTimer()
-			requireNoError(b, s.Close())
+			require.NoError(b, s.Close())
 		})
 	}
 }
@@ -40,7 +42,7 @@ func BenchmarkUpdate(b *testing.B) {
 func BenchmarkBlobs(b *testing.B) {
 	const writerCount, rowCount, lifetime = 64, 50, 500
 	s, err := Open(b.TempDir(), Options{})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	data := buildRandomBytes(0, 64<<10)
 	var startedCount atomic.Int64
 	var writers sync.WaitGroup
@@ -67,7 +69,7 @@ func BenchmarkBlobs(b *testing.B) {
 		})
 	}
 	writers.Wait()
-	requireNoError(b, s.Close())
+	require.NoError(b, s.Close())
 }
 
 // BenchmarkSurgeRows writes the rows, without the blobs, that the largest relay of the surge
@@ -76,7 +78,7 @@ func BenchmarkBlobs(b *testing.B) {
 func BenchmarkSurgeRows(b *testing.B) {
 	const mailboxCount, moverCount, moversPerCommit, commitsPerIndexing = 260_000, 82_000, 14, 1500
 	s, err := Open(b.TempDir(), Options{})
-	requireNoError(b, err)
+	require.NoError(b, err)
 	data, random, initialBytes := buildRandomBytes(0, 64<<10), rand.New(rand.NewPCG(1, 1)), writtenByteCount.Get()
 	buildKey := func(table Table, index int) Key { return NewKey(table).AppendUint64(uint64(index)) }
 	buildHashedKey := func(table Table, index int) Key {
@@ -84,7 +86,7 @@ func BenchmarkSurgeRows(b *testing.B) {
 	}
 	const tableJournal, tableQueueLog, tableUploads = TableMailbox + 9, TableQueue + 2, TableAnnouncement + 8
 	for commit := range b.N {
-		requireNoError(b, s.Update(b.Context(), func(tx *Tx) (err error) {
+		require.NoError(b, s.Update(b.Context(), func(tx *Tx) (err error) {
 			for mover := commit * moversPerCommit; mover < (commit+1)*moversPerCommit; mover++ {
 				tx.Set(buildKey(tableJournal, mover), data[:10<<10])
 				tx.Set(buildKey(tableQueueLog, mover), data[:1600])
@@ -107,7 +109,7 @@ func BenchmarkSurgeRows(b *testing.B) {
 			return err
 		}))
 		for first := 0; (commit+1)%commitsPerIndexing == 0 && first < mailboxCount; first += 1000 {
-			requireNoError(b, s.Update(b.Context(), func(tx *Tx) error {
+			require.NoError(b, s.Update(b.Context(), func(tx *Tx) error {
 				for index := first; index < first+1000; index++ {
 					tx.Set(buildKey(TableMailbox, index), data[:50])
 					tx.Set(buildKey(TableMessages, index).AppendUint32(uint32(commit)), data[:700])
@@ -122,6 +124,6 @@ func BenchmarkSurgeRows(b *testing.B) {
 	for s.Stats().CompactionsInProgress+s.Stats().FlushesInProgress > 0 {
 		time.Sleep(10 * time.Millisecond)
 	}
-	requireNoError(b, s.Close())
+	require.NoError(b, s.Close())
 	b.ReportMetric(float64(writtenByteCount.Get()-initialBytes)/float64(b.N), "written-B/op")
 }

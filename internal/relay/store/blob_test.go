@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
 
@@ -14,7 +15,7 @@ func TestEqualSharedBlobsAreStoredOnce(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
 	var ids []BlobID
 	for _, data := range []string{"payload", "payload", "other"} {
-		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+		require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
 			id, err := tx.PutSharedBlob([]byte(data), 1)
 			ids = append(ids, id)
 			return err
@@ -33,8 +34,8 @@ func TestSharedBlobsMatchModel(t *testing.T) {
 	}
 	rapid.Check(t, func(r *rapid.T) {
 		s, err := Open("", Options{FS: vfs.NewMem()})
-		requireNoError(t, err)
-		defer func() { requireNoError(t, s.Close()) }()
+		require.NoError(t, err)
+		defer func() { require.NoError(t, s.Close()) }()
 		s.blobs.maxBytes = blobSegmentBytes
 		var references []reference
 		for range 20 {
@@ -61,11 +62,11 @@ func TestSharedBlobsMatchModel(t *testing.T) {
 				return nil
 			})
 			if !isAborted {
-				requireNoError(t, err)
+				require.NoError(t, err)
 				references = next
 			}
 			expectedCounts, storedCounts := map[BlobID]uint64{}, map[BlobID]uint64{}
-			requireNoError(t, s.View(t.Context(), func(reader Reader) error {
+			require.NoError(t, s.View(t.Context(), func(reader Reader) error {
 				for _, expected := range references {
 					expectedCounts[expected.id]++
 					if data, err := reader.GetBlob(expected.id); err != nil || !bytes.Equal(data, expected.data) {
@@ -82,6 +83,6 @@ func TestSharedBlobsMatchModel(t *testing.T) {
 				r.Fatalf("reference counts are %v, expected %v", storedCounts, expectedCounts)
 			}
 		}
-		requireNoError(t, s.Verify(t.Context()))
+		require.NoError(t, s.Verify(t.Context()))
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -20,7 +21,7 @@ func TestBlockedWriteLeavesTheOnlyProcessorToOtherGoroutines(t *testing.T) {
 	s, data := must(Open(filepath.Join(t.TempDir(), "store"), Options{})), make([]byte, 4<<10)
 	file := must(s.disk.fs.Create(filepath.Join(t.TempDir(), "slow.seg"), vfs.WriteCategoryUnspecified))
 	sockets, timeout := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)), unix.NsecToTimeval(time.Minute.Nanoseconds())
-	requireNoError(t, errors.Join(
+	require.NoError(t, errors.Join(
 		unix.SetsockoptTimeval(sockets[0], unix.SOL_SOCKET, unix.SO_SNDTIMEO, &timeout), unix.Dup3(sockets[0], int(file.Fd()), 0), unix.Close(sockets[0])))
 	for isFull := false; !isFull; {
 		isFull = unix.Send(int(file.Fd()), data, unix.MSG_DONTWAIT) != nil
@@ -35,8 +36,8 @@ func TestBlockedWriteLeavesTheOnlyProcessorToOtherGoroutines(t *testing.T) {
 	defer runtime.UnlockOSThread()
 	var preemption unix.Sigset_t
 	preemption.Val[0] = 1 << (unix.SIGURG - 1)
-	requireNoError(t, unix.PthreadSigmask(unix.SIG_BLOCK, &preemption, nil))
+	require.NoError(t, unix.PthreadSigmask(unix.SIG_BLOCK, &preemption, nil))
 	_, err := file.Write(data)
-	requireNoError(t, errors.Join(err, unix.PthreadSigmask(unix.SIG_UNBLOCK, &preemption, nil), file.Close()))
-	requireNoError(t, errors.Join(<-readResult, reader.Close(), s.Close()))
+	require.NoError(t, errors.Join(err, unix.PthreadSigmask(unix.SIG_UNBLOCK, &preemption, nil), file.Close()))
+	require.NoError(t, errors.Join(<-readResult, reader.Close(), s.Close()))
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 func buildRandomBytes(seed byte, length int) []byte {
@@ -24,14 +25,14 @@ func TestBodyIsReadWholeByRangeAndAsStream(t *testing.T) {
 	for _, size := range []int{0, 1, ChunkBytes, 2*ChunkBytes + 17} {
 		data := buildRandomBytes(1, size)
 		body, err := s.WriteBody(t.Context(), iotest.HalfReader(bytes.NewReader(data)))
-		requireNoError(t, err)
-		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.RetainBlob(body.ID, 2) }))
+		require.NoError(t, err)
+		require.NoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.RetainBlob(body.ID, 2) }))
 		s.DiscardBody(t.Context(), body)
 		stream, err := s.OpenBody(t.Context(), body.ID)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		streamed, err := io.ReadAll(stream)
-		requireNoError(t, err)
-		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+		require.NoError(t, err)
+		require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
 			whole, wholeErr := tx.GetBlob(body.ID)
 			part, partErr := tx.GetBlobRange(body.ID, int64(size/3), int64(size/2))
 			if body.Size != int64(size) || !bytes.Equal(streamed, data) || !bytes.Equal(whole, data) || !bytes.Equal(part, data[size/3:][:size/2]) {
@@ -45,7 +46,7 @@ func TestBodyIsReadWholeByRangeAndAsStream(t *testing.T) {
 		if _, err := s.OpenBody(t.Context(), body.ID); !errors.Is(err, ErrBlobNotFound) {
 			t.Errorf("OpenBody of a released body returned %v, expected ErrBlobNotFound", err)
 		}
-		requireNoError(t, s.Verify(t.Context()))
+		require.NoError(t, s.Verify(t.Context()))
 	}
 }
 
@@ -55,7 +56,7 @@ func TestTruncatedSourceIsNoBody(t *testing.T) {
 	if _, err := s.WriteBody(t.Context(), source); !errors.Is(err, io.ErrUnexpectedEOF) {
 		t.Fatalf("WriteBody returned %v, expected the error of its source", err)
 	}
-	requireNoError(t, s.Verify(t.Context()))
+	require.NoError(t, s.Verify(t.Context()))
 }
 
 func TestBodyExpiresUnlessRetained(t *testing.T) {
@@ -63,22 +64,22 @@ func TestBodyExpiresUnlessRetained(t *testing.T) {
 		s := openTestStore(t, vfs.NewMem())
 		writeBody := func() Body {
 			body, err := s.WriteBody(t.Context(), bytes.NewReader([]byte("body")))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return body
 		}
 		retainBody := func(body Body) error {
 			return s.Update(t.Context(), func(tx *Tx) error { return tx.RetainBlob(body.ID, 1) })
 		}
 		retained, abandoned := writeBody(), writeBody()
-		requireNoError(t, retainBody(retained))
+		require.NoError(t, retainBody(retained))
 		time.Sleep(2 * BodyLifetime)
 		writeBody()
-		requireNoError(t, retainBody(retained))
+		require.NoError(t, retainBody(retained))
 		if err := retainBody(abandoned); !errors.Is(err, ErrBlobNotFound) {
 			t.Fatalf("retaining an expired body returned %v, expected ErrBlobNotFound", err)
 		}
 		interrupted := writeBody()
-		requireNoError(t, errors.Join(s.DiscardPendingBodies(t.Context()), retainBody(retained)))
+		require.NoError(t, errors.Join(s.DiscardPendingBodies(t.Context()), retainBody(retained)))
 		if err := retainBody(interrupted); !errors.Is(err, ErrBlobNotFound) {
 			t.Fatalf("retaining a discarded body returned %v, expected ErrBlobNotFound", err)
 		}
@@ -87,7 +88,7 @@ func TestBodyExpiresUnlessRetained(t *testing.T) {
 
 func TestInterruptedMigrationContinuesAtItsCursor(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
-	requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+	require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
 		tx.Set(NewKey(tableFormat), []byte{oldestFormatVersion})
 		return nil
 	}))
@@ -104,7 +105,7 @@ func TestInterruptedMigrationContinuesAtItsCursor(t *testing.T) {
 	if err := s.Migrate(t.Context(), migrations); !errors.Is(err, errAborted) {
 		t.Fatalf("Migrate returned %v, expected the step's error", err)
 	}
-	requireNoError(t, errors.Join(s.Migrate(t.Context(), migrations), s.Migrate(t.Context(), migrations)))
+	require.NoError(t, errors.Join(s.Migrate(t.Context(), migrations), s.Migrate(t.Context(), migrations)))
 	if rows := readRows(t, s); rows[0] != 3 || callCount != 5 {
 		t.Fatalf("%d steps took effect in %d calls, expected 3 in 5", rows[0], callCount)
 	}

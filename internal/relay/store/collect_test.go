@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 // A small relay first holds the uploads of its movers, and deletes them while their updates arrive.
@@ -13,14 +14,14 @@ func TestSmallStoreFreesDeletedDataWithoutCopyingLaterData(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const blobBytes, heldCount, keptCount = 256 << 10, 48, 60
 		s := must(Open("store", Options{FS: vfs.NewMem()}))
-		defer func() { requireNoError(t, s.Close()) }()
+		defer func() { require.NoError(t, s.Close()) }()
 		var held []BlobID
 		for range heldCount {
 			held = append(held, putBlob(t, s, make([]byte, blobBytes)))
 		}
 		for index := range keptCount {
 			if putBlob(t, s, make([]byte, blobBytes)); index < heldCount {
-				requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(held[index], 1) }))
+				require.NoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(held[index], 1) }))
 			}
 			time.Sleep(time.Second)
 		}
@@ -33,6 +34,6 @@ func TestSmallStoreFreesDeletedDataWithoutCopyingLaterData(t *testing.T) {
 				t.Errorf("the collector has copied blobs to %s", id)
 			}
 		}
-		requireNoError(t, s.Verify(t.Context()))
+		require.NoError(t, s.Verify(t.Context()))
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 // Pebble panics if a manual compaction is withdrawn between its selection and its start.
@@ -24,19 +25,19 @@ func TestFailedCompactionOfAPurgeDoesNotPanic(t *testing.T) {
 	failureCount := 0
 	for round := range uint64(200) {
 		// findSpanEnd gives each of these tables a file, and so a compaction, of its own.
-		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+		require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
 			for _, table := range []Table{TableAccount, TableMessages, TableMessages + 1, TableQueue, TableFederation} {
 				tx.SetUint(NewKey(table), round+1)
 			}
 			return nil
 		}))
-		requireNoError(t, s.disk.flush())
+		require.NoError(t, s.disk.flush())
 		isFailing.Store(round > 0)
 		err := s.disk.compactRange([]byte{0}, []byte{0xff})
 		if isFailing.Store(false); errors.Is(err, syscall.ENOMEM) {
 			failureCount++
 		}
-		requireNoError(t, s.disk.compactRange([]byte{0}, []byte{0xff}))
+		require.NoError(t, s.disk.compactRange([]byte{0}, []byte{0xff}))
 	}
 	if failureCount == 0 {
 		t.Fatal("no compaction has failed")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store/segment"
 	"example.org/vostok/internal/relay/store/storetest"
@@ -45,7 +46,7 @@ func fillStore(t *testing.T, s *Store) map[int][]byte {
 
 // countReadable fails the test if a message is wrong, or absent without a recorded loss.
 func countReadable(t *testing.T, s *Store, confirmed map[int][]byte) (count int) {
-	requireNoError(t, s.View(t.Context(), func(reader Reader) error {
+	require.NoError(t, s.View(t.Context(), func(reader Reader) error {
 		loss, _ := GetLoss(reader) // An error is no recorded loss.
 		for index, expected := range confirmed {
 			var data []byte
@@ -102,16 +103,16 @@ func checkOneNodeFault(t *testing.T, fault storetest.Fault, state string, random
 	confirmed := fillStore(t, s)
 	switch state {
 	case "stopped":
-		requireNoError(t, s.Close())
+		require.NoError(t, s.Close())
 	case "killed":
 		killProcess(s)
 	}
 	description, err := fault.Inject(fileSystem, "store", random)
-	requireNoError(t, errors.Join(err, segment.SyncDirectory(fileSystem, "")))
+	require.NoError(t, errors.Join(err, segment.SyncDirectory(fileSystem, "")))
 	t.Log(description)
 	if fault.Kind != "store" {
 		_ = segment.SyncDirectory(fileSystem, "store/segments") // It may be what was deleted.
-		requireNoError(t, segment.SyncDirectory(fileSystem, "store"))
+		require.NoError(t, segment.SyncDirectory(fileSystem, "store"))
 	}
 	if state == "running" {
 		writeMessages(t, s, confirmed, 5)
@@ -129,7 +130,7 @@ func checkOneNodeFault(t *testing.T, fault storetest.Fault, state string, random
 		}
 		return
 	}
-	defer func() { requireNoError(t, s.Close()) }()
+	defer func() { require.NoError(t, s.Close()) }()
 	time.Sleep(time.Second)
 	isReported := s.disk.GetDamage() != Damage{} || s.disk.GetLogDamage() != nil
 	count := countReadable(t, s, confirmed)

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 // pageCacheFS models files with suffix that the device has damaged, and that stay intact in
@@ -51,7 +52,7 @@ func TestVerificationReadsPastThePageCache(t *testing.T) {
 		fileSystem := &pageCacheFS{FS: vfs.NewMem(), suffix: suffix}
 		s := openTestStore(t, fileSystem)
 		putBlob(t, s, buildRandomBytes(1, 100))
-		requireNoError(t, errors.Join(s.disk.flush(), s.Verify(t.Context())))
+		require.NoError(t, errors.Join(s.disk.flush(), s.Verify(t.Context())))
 		fileSystem.isDamaged.Store(true)
 		if err := s.Verify(t.Context()); !errors.Is(err, ErrCorrupt) {
 			t.Errorf("with damaged %s files Verify returned %v, expected ErrCorrupt", suffix, err)
@@ -65,7 +66,7 @@ func isDamageBeforePowerLossReported(t *testing.T, damage func(tail []byte)) (is
 	id := putBlob(t, openTestStore(t, fileSystem), data)
 	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
 	editSegments(t, fileSystem, data, damage)
-	requireNoError(t, openTestStore(t, fileSystem).View(t.Context(), func(reader Reader) error {
+	require.NoError(t, openTestStore(t, fileSystem).View(t.Context(), func(reader Reader) error {
 		_, readErr := reader.GetBlob(id)
 		loss, err := GetLoss(reader)
 		isReported = loss != "" || errors.Is(readErr, ErrCorrupt)
@@ -98,7 +99,7 @@ func editSegments(t *testing.T, fileSystem vfs.FS, data []byte, edit func(tail [
 			edit(content[offset:])
 			file := must(fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
 			must(file.WriteAt(content[offset:], int64(offset)))
-			requireNoError(t, file.Close())
+			require.NoError(t, file.Close())
 		}
 	}
 }

@@ -16,22 +16,23 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 // readAllFiles returns the contents of the files below path, by their paths.
 func readAllFiles(t testingT, fileSystem vfs.FS, path string) map[string][]byte {
 	t.Helper()
 	info, err := fileSystem.Stat(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !info.IsDir() {
 		file, err := fileSystem.Open(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		content, err := io.ReadAll(file)
-		requireNoError(t, errors.Join(err, file.Close()))
+		require.NoError(t, errors.Join(err, file.Close()))
 		return map[string][]byte{path: content}
 	}
 	names, err := fileSystem.List(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	contents := map[string][]byte{}
 	for _, name := range names {
 		maps.Copy(contents, readAllFiles(t, fileSystem, fileSystem.PathJoin(path, name)))
@@ -41,7 +42,7 @@ func readAllFiles(t testingT, fileSystem vfs.FS, path string) map[string][]byte 
 
 func putBlob(t testingT, s *Store, data []byte) (id BlobID) {
 	t.Helper()
-	requireNoError(t, s.Update(WithOwner(s.disk.ctx, "test"), func(tx *Tx) (err error) {
+	require.NoError(t, s.Update(WithOwner(s.disk.ctx, "test"), func(tx *Tx) (err error) {
 		id, err = tx.PutBlob(data, 1)
 		return err
 	}))
@@ -55,7 +56,7 @@ func requireBlobs(t testingT, s *Store, expected map[BlobID][]byte) {
 			t.Fatalf("blob %d has %d bytes and error %v, expected %d other bytes", id, len(actual), err, len(data))
 		}
 	}
-	requireNoError(t, s.Verify(s.disk.ctx))
+	require.NoError(t, s.Verify(s.disk.ctx))
 }
 
 func TestCommitSyncsItsRecordAndThenTheHead(t *testing.T) {
@@ -93,7 +94,7 @@ func TestDeletedDataLeavesAQuietDiskWithinADay(t *testing.T) {
 			data := buildRandomBytes(byte(index), 50<<10)
 			if kept[putBlob(t, s, data)] = data; index < len(secrets) {
 				ids = append(ids, putBlob(t, s, secrets[index]))
-				requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+				require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
 					tx.Set(buildTestKey(index), secrets[index])
 					return nil
 				}))
@@ -101,7 +102,7 @@ func TestDeletedDataLeavesAQuietDiskWithinADay(t *testing.T) {
 		}
 		for index, secret := range secrets {
 			time.Sleep(time.Hour)
-			requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+			require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
 				tx.Delete(buildTestKey(index))
 				return tx.ReleaseBlob(ids[index], 1)
 			}))
@@ -130,7 +131,7 @@ func TestDeletedBlobsFreeTheirSpaceWithinAMinute(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		for _, id := range deleted {
-			requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(id, 1) }))
+			require.NoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(id, 1) }))
 		}
 		time.Sleep(time.Minute)
 		if size, limit := s.Stats().DiskBytes, uint64(len(kept)*21<<10+2*testSegmentBytes); size > limit {
@@ -166,7 +167,7 @@ func TestPowerLossAtAnyOperationKeepsConfirmedBlobs(t *testing.T) {
 				mutex.Lock()
 				delete(confirmed, id)
 				mutex.Unlock()
-				requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(id, 1) }))
+				require.NoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(id, 1) }))
 			}
 			data := buildRandomBytes(byte(step), random.IntN(30<<10))
 			id := putBlob(t, s, data)
@@ -177,14 +178,14 @@ func TestPowerLossAtAnyOperationKeepsConfirmedBlobs(t *testing.T) {
 				time.Sleep(purgeInterval)
 			}
 		}
-		requireNoError(t, s.Close())
+		require.NoError(t, s.Close())
 		for index, crashed := range crashes {
 			recovered := openTestStore(t, crashed.disk)
 			if err := recovered.disk.GetLogDamage(); err != nil {
 				t.Fatalf("crash %d counts as damage: %v", index, err)
 			}
 			requireBlobs(t, recovered, crashed.expected)
-			requireNoError(t, recovered.Close())
+			require.NoError(t, recovered.Close())
 		}
 	})
 }
@@ -201,11 +202,11 @@ func TestCheckpointHasEveryCommitAndRefusesDamage(t *testing.T) {
 		t.Fatalf("Checkpoint returned %v, %v", damaged, err)
 	}
 	lost := putBlob(t, s, []byte("only in the last segment"))
-	requireNoError(t, fileSystem.Remove("store/segments/"+slices.Max(must(fileSystem.List("store/segments")))))
+	require.NoError(t, fileSystem.Remove("store/segments/"+slices.Max(must(fileSystem.List("store/segments")))))
 	if damaged, err = s.disk.Checkpoint(t.Context(), "damaged"); !slices.Equal(damaged, []BlobID{lost}) {
 		t.Errorf("Checkpoint returned %v, %v, expected blob %d", damaged, err, lost)
 	}
-	requireNoError(t, errors.Join(s.Close(), fileSystem.RemoveAll("store"), fileSystem.Rename("copy", "store")))
+	require.NoError(t, errors.Join(s.Close(), fileSystem.RemoveAll("store"), fileSystem.Rename("copy", "store")))
 	requireBlobs(t, openTestStore(t, fileSystem), expected)
 }
 
@@ -227,7 +228,7 @@ func TestScrubberFindsDamageThatNobodyReads(t *testing.T) {
 			if offset := bytes.Index(content, damagedData); offset >= 0 {
 				file := must(fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
 				must(file.WriteAt([]byte{damagedData[0] ^ 1}, int64(offset)))
-				requireNoError(t, file.Close())
+				require.NoError(t, file.Close())
 			}
 		}
 		time.Sleep(2 * minScrubInterval)
@@ -263,7 +264,7 @@ func TestOversizedTransactionFailsAlone(t *testing.T) {
 	if results[0] != nil || !errors.Is(results[1], ErrTooLarge) || results[2] != nil {
 		t.Fatalf("the transactions returned %v, expected ErrTooLarge for the second only", results)
 	}
-	requireNoError(t, s.Verify(t.Context()))
+	require.NoError(t, s.Verify(t.Context()))
 }
 
 func TestWritesLeaveASegmentThatWasRemoved(t *testing.T) {
@@ -271,7 +272,7 @@ func TestWritesLeaveASegmentThatWasRemoved(t *testing.T) {
 		fileSystem := vfs.NewMem()
 		s := openTestStore(t, fileSystem)
 		synctest.Wait()
-		requireNoError(t, fileSystem.Remove("store/segments/00000001.seg"))
+		require.NoError(t, fileSystem.Remove("store/segments/00000001.seg"))
 		lost := putBlob(t, s, []byte("lost"))
 		time.Sleep(2 * collectInterval)
 		if ids := s.disk.ListDamagedBlobs(); !slices.Equal(ids, []BlobID{lost}) {
@@ -293,7 +294,7 @@ func TestStoreIsScrubbedSoonAfterItBecomesQuiet(t *testing.T) {
 		// After the pass in this time, the next regular one is 8 minutes away.
 		time.Sleep(minScrubInterval + time.Second)
 		putBlob(t, s, make([]byte, quietBytes))
-		requireNoError(t, fileSystem.Remove("store/segments/00000005.seg"))
+		require.NoError(t, fileSystem.Remove("store/segments/00000005.seg"))
 		time.Sleep(3 * minScrubInterval)
 		if damage := s.disk.GetDamage(); damage.BlobCount != 1 {
 			t.Errorf("the store reports %q, expected one blob", damage)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
 )
@@ -12,14 +13,14 @@ import (
 func openInNewEpoch(t *testing.T, fileSystem vfs.FS) *Store {
 	t.Helper()
 	s := openTestStore(t, fileSystem)
-	requireNoError(t, s.BeginEpoch(t.Context()))
+	require.NoError(t, s.BeginEpoch(t.Context()))
 	return s
 }
 
 // commitRow returns the position of a new commit.
 func commitRow(t *testing.T, s *Store) api.Position {
 	t.Helper()
-	requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return incrementRow(tx, 0) }))
+	require.NoError(t, s.Update(t.Context(), func(tx *Tx) error { return incrementRow(tx, 0) }))
 	return s.GetPosition()
 }
 
@@ -29,7 +30,7 @@ func TestLineageOfACopyContainsExactlyItsCommits(t *testing.T) {
 	copiedPosition := commitRow(t, s)
 	firstCopy, secondCopy := original.CrashClone(vfs.CrashCloneCfg{}), original.CrashClone(vfs.CrashCloneCfg{})
 	lostPosition := commitRow(t, s)
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	if lineage := openInNewEpoch(t, original).GetLineage(); !lineage.Contains(copiedPosition) || !lineage.Contains(lostPosition) {
 		t.Errorf("lineage %v after a restart lacks %v or %v", lineage, copiedPosition, lostPosition)
 	}
@@ -40,7 +41,7 @@ func TestLineageOfACopyContainsExactlyItsCommits(t *testing.T) {
 	for range 3 {
 		commitRow(t, offline)
 	}
-	requireNoError(t, offline.Close())
+	require.NoError(t, offline.Close())
 	lineage := openInNewEpoch(t, secondCopy).GetLineage()
 	if !lineage.Contains(copiedPosition) || lineage.Contains(lostPosition) || lineage.Contains(forkPosition) {
 		t.Errorf("lineage of the copy is %v, expected %v without %v and %v", lineage, copiedPosition, lostPosition, forkPosition)
@@ -54,7 +55,7 @@ func TestLineageKeepsTheNewestEpochs(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
 	var positions []api.Position
 	for range api.MaxEpochCount + 3 {
-		requireNoError(t, s.BeginEpoch(t.Context()))
+		require.NoError(t, s.BeginEpoch(t.Context()))
 		positions = append(positions, commitRow(t, s))
 	}
 	for index, position := range positions {
@@ -68,12 +69,12 @@ func TestPositionCoversCallbacksAndViews(t *testing.T) {
 	s := openInNewEpoch(t, vfs.NewMem())
 	previous := s.GetPosition()
 	var inCallback, inView api.Position
-	requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+	require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
 		tx.OnCommit(func() { inCallback = s.GetPosition() })
 		return incrementRow(tx, 0)
 	}))
-	requireNoError(t, s.Update(t.Context(), func(*Tx) error { return nil }))
-	requireNoError(t, s.View(t.Context(), func(reader Reader) (err error) {
+	require.NoError(t, s.Update(t.Context(), func(*Tx) error { return nil }))
+	require.NoError(t, s.View(t.Context(), func(reader Reader) (err error) {
 		inView, err = ReadPosition(reader)
 		return err
 	}))
@@ -87,17 +88,17 @@ func TestLineageOfASnapshotNamesTheStartOfItsRun(t *testing.T) {
 	original, start := vfs.NewCrashableMem(), uint64(time.Now().Unix())
 	s := openInNewEpoch(t, original)
 	snapshot := original.CrashClone(vfs.CrashCloneCfg{})
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	if actual := openInNewEpoch(t, original).GetLineage().GetCrashedRunStart(); actual != 0 {
 		t.Errorf("GetCrashedRunStart after a clean stop = %d, expected 0", actual)
 	}
 	end := uint64(time.Now().Unix())
-	requireNoError(t, openTestStore(t, snapshot).Close()) // An offline command.
+	require.NoError(t, openTestStore(t, snapshot).Close()) // An offline command.
 	for range 2 {
 		s = openInNewEpoch(t, snapshot)
 		if actual := s.GetLineage().GetCrashedRunStart(); actual < start || actual > end {
 			t.Errorf("GetCrashedRunStart of the snapshot = %d, expected %d to %d", actual, start, end)
 		}
-		requireNoError(t, s.Close())
+		require.NoError(t, s.Close())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 func TestCollectorCopiesOnlyWhatFits(t *testing.T) {
@@ -17,7 +18,7 @@ func TestCollectorCopiesOnlyWhatFits(t *testing.T) {
 			if id := putBlob(t, s, data); index%4 > 0 {
 				kept[id] = data
 			} else {
-				requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(id, 1) }))
+				require.NoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(id, 1) }))
 			}
 		}
 		countArchives := func(availableBytes uint64) (count int) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
 
@@ -19,7 +20,7 @@ func TestTransactionReadsMatchModel(t *testing.T) {
 		var sealedChanges []byte
 		commitSealed := func() {
 			if sealedChanges != nil {
-				requireNoError(t, s.log.Commit(sealedChanges))
+				require.NoError(t, s.log.Commit(sealedChanges))
 			}
 			sealedChanges = nil
 		}
@@ -60,7 +61,7 @@ func checkReads(t *rapid.T, tx *Tx, model map[int]uint64, lower, upper, limit in
 			expected = append(expected, fmt.Sprint(index, model[index]))
 		}
 	}
-	requireNoError(t, tx.Scan(buildTestKey(lower), buildTestKey(upper), func(key, value []byte) (bool, error) {
+	require.NoError(t, tx.Scan(buildTestKey(lower), buildTestKey(upper), func(key, value []byte) (bool, error) {
 		actual = append(actual, fmt.Sprint(NewKeyDecoder(key).ReadUint32(), NewDecoder(value, 1).ReadUint()))
 		return len(actual) < limit, nil
 	}))
@@ -76,7 +77,7 @@ func TestUpdateWithinWaitsForDeadlineOrAnotherWriter(t *testing.T) {
 		var counts []uint64
 		for _, release := range []func(){
 			func() { time.Sleep(time.Hour) },
-			func() { requireNoError(t, s.Update(t.Context(), increment)) },
+			func() { require.NoError(t, s.Update(t.Context(), increment)) },
 		} {
 			go func() { _ = s.UpdateWithin(t.Context(), time.Hour, increment) }() // counts shows the result
 			synctest.Wait()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 // failSegmentReads makes the reads of segments fail with EIO while isFailing returns true.
@@ -55,7 +56,7 @@ func TestFailedReadsDuringAStartLoseNothing(t *testing.T) {
 		fileSystem := original.CrashClone(vfs.CrashCloneCfg{})
 		opened, err := Open("store", Options{FS: failSegmentReads(fileSystem, func() bool { return readCount.Add(1) > intactReadCount })})
 		if err == nil {
-			requireNoError(t, opened.Close())
+			require.NoError(t, opened.Close())
 		} else if !errors.Is(err, syscall.EIO) {
 			t.Fatalf("after %d reads Open returned %v, expected EIO", intactReadCount, err)
 		}

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 // Eviction may lose a row, and must never bring back an earlier value.
@@ -68,7 +69,7 @@ func TestConcurrentViewsSeeOneVersionThroughTheCache(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(0, 1))
 	for range moveCount {
-		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+		require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
 			move, err := checkToken(tx, random)
 			tx.Delete(locateToken(move))
 			tx.SetUint(locateToken(move+1), move+1)
@@ -77,15 +78,15 @@ func TestConcurrentViewsSeeOneVersionThroughTheCache(t *testing.T) {
 		}))
 	}
 	readers.Wait()
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 }
 
 func TestFilterAnswersForAbsentKeysOfItsVersions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := openTestStore(t, vfs.NewMem())
-		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return errors.Join(incrementRow(tx, 0), incrementRow(tx, 1)) }))
-		requireNoError(t, s.View(t.Context(), func(earlier Reader) error {
-			requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+		require.NoError(t, s.Update(t.Context(), func(tx *Tx) error { return errors.Join(incrementRow(tx, 0), incrementRow(tx, 1)) }))
+		require.NoError(t, s.View(t.Context(), func(earlier Reader) error {
+			require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
 				tx.Delete(buildTestKey(0))
 				return nil
 			}))

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 // describeReads returns the results of the gets and nested scans that seed selects. Most keys ascend.
@@ -49,8 +50,8 @@ func TestSequentialReaderAgreesWithItsView(t *testing.T) {
 		})
 	}
 	for round := range uint64(4) {
-		requireNoError(t, errors.Join(s.disk.flush(), changeRows()))
-		requireNoError(t, s.View(t.Context(), func(view Reader) error {
+		require.NoError(t, errors.Join(s.disk.flush(), changeRows()))
+		require.NoError(t, s.View(t.Context(), func(view Reader) error {
 			expected, err := describeReads(view, round, keyCount)
 			// The view must not see this change.
 			return errors.Join(err, changeRows(), ReadSequentially(view, func(reader Reader) error {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 func putTestBlob(tx *Tx) error {
@@ -25,14 +26,14 @@ func TestNearlyFullDiskRefusesBlobsAndAcceptsDeletions(t *testing.T) {
 			fileSystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: byteCount, TotalBytes: 1 << 40})
 			time.Sleep(spaceCheckInterval)
 		}
-		requireNoError(t, s.Update(t.Context(), putTestBlob))
+		require.NoError(t, s.Update(t.Context(), putTestBlob))
 		setAvailableBytes(ReservedBytes - 1)
 		if err := s.Update(t.Context(), putTestBlob); !errors.Is(err, ErrDiskFull) {
 			t.Fatalf("PutBlob returned %v, expected ErrDiskFull", err)
 		}
-		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(1<<1, 1) }))
+		require.NoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(1<<1, 1) }))
 		setAvailableBytes(ReservedBytes)
-		requireNoError(t, s.Update(t.Context(), putTestBlob))
+		require.NoError(t, s.Update(t.Context(), putTestBlob))
 	})
 }
 
@@ -73,7 +74,7 @@ func TestFullDiskDelaysWritesAndLosesNone(t *testing.T) {
 		if actual := readRows(t, recovered)[0]; actual != expected {
 			t.Fatalf("full after %d writes: the store has %d transactions, expected %d", writeCount, actual, expected)
 		}
-		requireNoError(t, recovered.Verify(t.Context()))
+		require.NoError(t, recovered.Verify(t.Context()))
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 )
 
@@ -27,22 +28,16 @@ const testSegmentBytes = 256 << 10
 var errAborted = errors.New("aborted by the test")
 
 type testingT interface {
+	require.TestingT
 	Helper()
 	Fatalf(format string, arguments ...any)
 	Cleanup(func())
 }
 
-func requireNoError(t testingT, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
-
 func openTestStore(t testingT, fileSystem vfs.FS) *Store {
 	t.Helper()
 	s, err := Open("store", Options{FS: fileSystem, CacheBytes: 1 << 20, MemTableBytes: 256 << 10, SegmentBytes: testSegmentBytes})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = s.Close() }) // fails after an injected error
 	return s
 }
@@ -52,7 +47,7 @@ func buildTestKey(index int) Key { return NewKey(tableTest).AppendUint32(uint32(
 func readRows(t testingT, s *Store) map[int]uint64 {
 	t.Helper()
 	rows := map[int]uint64{}
-	requireNoError(t, s.View(context.Background(), func(reader Reader) error {
+	require.NoError(t, s.View(context.Background(), func(reader Reader) error {
 		return reader.Scan(NewKey(tableTest), NewKey(tableTest).End(), func(key, value []byte) (bool, error) {
 			rows[int(NewKeyDecoder(key).ReadUint32())] = NewDecoder(value, 1).ReadUint()
 			return true, nil
@@ -82,7 +77,7 @@ func interceptLogSyncs(hook func() error) vfs.FS {
 // updateAsOneGroup queues all functions while the commit loop is busy.
 func updateAsOneGroup(t testingT, s *Store, functions []func(*Tx) error) (results []error) {
 	var requests []*request
-	requireNoError(t, s.Update(context.Background(), func(*Tx) error {
+	require.NoError(t, s.Update(context.Background(), func(*Tx) error {
 		for _, function := range functions {
 			pending := &request{ctx: context.Background(), function: function, done: make(chan struct{})}
 			requests = append(requests, pending)
@@ -202,7 +197,7 @@ func TestWriteIsInvisibleAndUnconfirmedBeforeSync(t *testing.T) {
 		t.Errorf("during the fsync: rows %v, callback ran %v, Update returned %v", rows, isConfirmed.Load(), len(result) != 0)
 	}
 	close(resumeSync)
-	requireNoError(t, <-result)
+	require.NoError(t, <-result)
 	if rows := readRows(t, s); rows[0] != 1 {
 		t.Fatalf("rows after the fsync are %v, expected row 0", rows)
 	}
@@ -212,7 +207,7 @@ func TestUrgentUpdateOvertakesWaitingOnes(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
 	var order []int
 	var writers sync.WaitGroup
-	requireNoError(t, s.Update(t.Context(), func(*Tx) error {
+	require.NoError(t, s.Update(t.Context(), func(*Tx) error {
 		for index, update := range []func(context.Context, func(*Tx) error) error{s.Update, s.Update, s.UpdateUrgently} {
 			writers.Go(func() {
 				if err := update(t.Context(), func(*Tx) error { order = append(order, index); return nil }); err != nil {
@@ -241,10 +236,10 @@ func TestOwnerWithManyLargeTransactionsDelaysNoOther(t *testing.T) {
 		s := openTestStore(t, vfs.NewMem())
 		var order []Owner
 		var writers sync.WaitGroup
-		requireNoError(t, s.Update(t.Context(), func(*Tx) error {
+		require.NoError(t, s.Update(t.Context(), func(*Tx) error {
 			for _, owner := range slices.Concat(slices.Repeat([]Owner{"heavy"}, 50), slices.Repeat([]Owner{"light"}, 20)) {
 				writers.Go(func() {
-					requireNoError(t, s.Update(WithOwner(t.Context(), owner), func(tx *Tx) error {
+					require.NoError(t, s.Update(WithOwner(t.Context(), owner), func(tx *Tx) error {
 						if order = append(order, owner); owner == "heavy" {
 							return putTestBlob(tx)
 						}
@@ -346,7 +341,7 @@ func TestPowerLossKeepsConfirmedAndObservedWrites(t *testing.T) {
 					round, writer, rows[writer], rows[writer+writerCount], expected[writer])
 			}
 		}
-		requireNoError(t, recovered.Close())
+		require.NoError(t, recovered.Close())
 	}
 }
 
@@ -362,7 +357,7 @@ func TestCancelledAndClosedCallsHaveNoEffect(t *testing.T) {
 	if rows := readRows(t, s); len(rows) != 0 {
 		t.Fatalf("rows are %v, expected none", rows)
 	}
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	updateErr := s.Update(t.Context(), func(*Tx) error { return nil })
 	viewErr := s.View(t.Context(), func(Reader) error { return nil })
 	if !errors.Is(updateErr, ErrClosed) || !errors.Is(viewErr, ErrClosed) {
@@ -373,11 +368,11 @@ func TestCancelledAndClosedCallsHaveNoEffect(t *testing.T) {
 func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	s := openTestStore(t, fileSystem)
-	requireNoError(t, s.Update(t.Context(), func(tx *Tx) error {
+	require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
 		tx.Set(NewKey(tableFormat), []byte{formatVersion + 1})
 		return nil
 	}))
-	requireNoError(t, s.Close())
+	require.NoError(t, s.Close())
 	if _, err := Open("store", Options{FS: fileSystem}); err == nil || !strings.Contains(err.Error(), "format version") {
 		t.Fatalf("Open returned %v, expected a format version error", err)
 	}
@@ -386,13 +381,13 @@ func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 func TestBlobIsDeletedWithItsLastReference(t *testing.T) {
 	s := openTestStore(t, vfs.NewMem())
 	var id BlobID
-	requireNoError(t, s.Update(t.Context(), func(tx *Tx) (err error) {
+	require.NoError(t, s.Update(t.Context(), func(tx *Tx) (err error) {
 		id, err = tx.PutBlob([]byte("body"), 2)
 		return errors.Join(err, tx.RetainBlob(id, 1))
 	}))
 	for remaining := 2; remaining >= 0; remaining-- {
-		requireNoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(id, 1) }))
-		requireNoError(t, s.View(t.Context(), func(reader Reader) error {
+		require.NoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(id, 1) }))
+		require.NoError(t, s.View(t.Context(), func(reader Reader) error {
 			if data, err := reader.GetBlob(id); (err == nil && string(data) == "body") != (remaining > 0) {
 				t.Errorf("with %d references GetBlob returned %q, %v", remaining, data, err)
 			}
@@ -444,7 +439,7 @@ func TestTransactionThatRunsDuringACommitWaitsForItsOwn(t *testing.T) {
 			}
 			return nil
 		}))
-		requireNoError(t, s.BeginEpoch(t.Context()))
+		require.NoError(t, s.BeginEpoch(t.Context()))
 		var executedCount, confirmedCount atomic.Uint64
 		increment := func(tx *Tx) error {
 			executedCount.Add(1)
@@ -476,7 +471,7 @@ func TestBusyStoreSharesCommitsAndALoneCallerNeverWaits(t *testing.T) {
 		increment := func(tx *Tx) error { return incrementRow(tx, 0) }
 		measureDelay := func(update func(context.Context, func(*Tx) error) error) time.Duration {
 			start := time.Now()
-			requireNoError(t, update(WithOwner(t.Context(), "account:a"), increment))
+			require.NoError(t, update(WithOwner(t.Context(), "account:a"), increment))
 			return time.Since(start)
 		}
 		updateAsOneGroup(t, s, []func(*Tx) error{increment, increment})
@@ -486,7 +481,7 @@ func TestBusyStoreSharesCommitsAndALoneCallerNeverWaits(t *testing.T) {
 			t.Fatalf("the delays are %v, expected one only for the first ordinary update after a shared commit", delays)
 		}
 		for owner := range 4 * crowdOwnerCount {
-			requireNoError(t, s.Update(WithOwner(t.Context(), Owner(fmt.Sprint("peer:", owner))), increment))
+			require.NoError(t, s.Update(WithOwner(t.Context(), Owner(fmt.Sprint("peer:", owner))), increment))
 		}
 		delays = []time.Duration{measureDelay(s.Update), measureDelay(s.UpdateUrgently)}
 		time.Sleep(2 * crowdWindow)

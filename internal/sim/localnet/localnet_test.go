@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testbinary"
 	"example.org/vostok/relay"
@@ -17,18 +19,11 @@ var executable string
 
 func TestMain(m *testing.M) { testbinary.Run(m, &executable) }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func createNetwork(t *testing.T, relayCount int) *Network {
 	t.Helper()
 	n, err := Create(t.Context(), Options{Directory: t.TempDir(), Executable: executable, Domains: ListDomains(relayCount)})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, n.Stop(t.Context())) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, n.Stop(t.Context())) })
 	return n
 }
 
@@ -36,31 +31,31 @@ func createNetwork(t *testing.T, relayCount int) *Network {
 func runSMTPSession(t *testing.T, networkFile, domain string) int64 {
 	t.Helper()
 	local, err := network.Load(networkFile)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	connection, err := local.Dial(t.Context(), domain, network.SMTP)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	sent, err := io.WriteString(connection, "QUIT\r\n")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	received, err := io.ReadAll(connection)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return int64(sent + len(received))
 }
 
 func TestUsageCountsFederationAndSurvivesRestart(t *testing.T) {
 	n := createNetwork(t, 1) // Two relays would exchange their lists of record relays.
-	requireNoError(t, n.Start(t.Context()))
+	require.NoError(t, n.Start(t.Context()))
 	runSMTPSession(t, n.NetworkFile(), "relay1.test") // Clients bypass the proxies.
 	expectedBytes := runSMTPSession(t, filepath.Join(n.options.Directory, federationFileName), "relay1.test")
 	before, err := n.MeasureUsage()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if before.FederationBytes != expectedBytes || before.CPUSeconds <= 0 || before.PeakMemoryBytes < 1<<20 {
 		t.Errorf("usage is %+v, expected %d federation bytes, CPU time and memory", before, expectedBytes)
 	}
 
-	requireNoError(t, n.Kill("relay1.test"))
-	requireNoError(t, n.WaitUntilSettled(t.Context()))
-	requireNoError(t, n.ListNodes("relay1.test")[0].Start(t.Context()))
+	require.NoError(t, n.Kill("relay1.test"))
+	require.NoError(t, n.WaitUntilSettled(t.Context()))
+	require.NoError(t, n.ListNodes("relay1.test")[0].Start(t.Context()))
 	runSMTPSession(t, n.NetworkFile(), "relay1.test")
 	after, err := n.MeasureUsage()
 	if err != nil || after.CPUSeconds <= before.CPUSeconds {
@@ -78,8 +73,8 @@ func TestFailedStartQuotesTheLog(t *testing.T) {
 
 func TestUnexpectedExitIsAnError(t *testing.T) {
 	n := createNetwork(t, 2)
-	requireNoError(t, n.Start(t.Context()))
-	requireNoError(t, n.nodes[0].process.Load().command.Process.Kill())
+	require.NoError(t, n.Start(t.Context()))
+	require.NoError(t, n.nodes[0].process.Load().command.Process.Kill())
 	<-n.nodes[0].Exited()
 	for _, err := range []error{n.WaitUntilSettled(t.Context()), n.Stop(t.Context())} {
 		if err == nil || !strings.Contains(err.Error(), "relay1.test") {
@@ -90,7 +85,7 @@ func TestUnexpectedExitIsAnError(t *testing.T) {
 
 func TestReservedPortsAreSkipped(t *testing.T) {
 	blocks, err := reservePorts(1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer blocks[0].release()
 	if _, isFree := reserveBlock(blocks[0].base); isFree {
 		t.Errorf("block %d was reserved twice", blocks[0].base)
@@ -99,7 +94,7 @@ func TestReservedPortsAreSkipped(t *testing.T) {
 
 func TestProxyForwardsLargeStreamAndHalfClose(t *testing.T) {
 	target, err := net.Listen("tcp", formatLoopback(0))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer target.Close()
 	go func() {
 		if connection, err := target.Accept(); err == nil {
@@ -109,24 +104,24 @@ func TestProxyForwardsLargeStreamAndHalfClose(t *testing.T) {
 		}
 	}()
 	blocks, err := reservePorts(1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer blocks[0].release()
 	proxy, err := startProxy(executable)
-	requireNoError(t, err)
-	defer func() { requireNoError(t, proxy.stop()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, proxy.stop()) }()
 	listen := formatLoopback(blocks[0].base + proxySMTPOffset)
 	_, err = proxy.call(proxyRequest{Routes: []route{{Listen: listen, Target: target.Addr().String()}}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	connection, err := net.Dial("tcp", listen)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	expected := bytes.Repeat([]byte("0123456789"), 300_000)
 	_, err = connection.Write(expected)
-	requireNoError(t, err)
-	requireNoError(t, connection.(*net.TCPConn).CloseWrite())
+	require.NoError(t, err)
+	require.NoError(t, connection.(*net.TCPConn).CloseWrite())
 	actual, err := io.ReadAll(connection)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	response, err := proxy.call(proxyRequest{})
 	if err != nil || !bytes.Equal(actual, expected) || response.ForwardedBytes != int64(2*len(expected)) {
 		t.Errorf("received %d of %d bytes, counted %d; error %v", len(actual), len(expected), response.ForwardedBytes, err)

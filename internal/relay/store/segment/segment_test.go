@@ -10,16 +10,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 const testSegmentBytes = 400
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func buildRecord(index uint64, size int) Record {
 	return Record{Kind: KindChanges, Index: index, Data: bytes.Repeat([]byte{byte(index)}, size), PayloadBytes: size / 2}
@@ -29,7 +23,7 @@ func buildRecord(index uint64, size int) Record {
 func recoverLog(t testing.TB, fileSystem vfs.FS) (files *Files, end Position, intactCount, count uint64, err error) {
 	t.Helper()
 	files, err = OpenFiles(fileSystem, "/", 2)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	end, err = files.Recover(Position{}, func(record Record) error {
 		count++
 		if isIntact := bytes.Equal(record.Data, buildRecord(count, len(record.Data)).Data); record.Index != count || isIntact == record.IsPayloadDamaged {
@@ -45,29 +39,29 @@ func recoverLog(t testing.TB, fileSystem vfs.FS) (files *Files, end Position, in
 func writeTestLog(t testing.TB, recordCount uint64) *vfs.MemFS {
 	fileSystem := vfs.NewCrashableMem()
 	files, end, _, _, err := recoverLog(t, fileSystem)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	log, err := files.StartLog(end, testSegmentBytes)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range recordCount {
-		requireNoError(t, log.Append([]Record{buildRecord(index+1, 60)}))
+		require.NoError(t, log.Append([]Record{buildRecord(index+1, 60)}))
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	return fileSystem
 }
 
 func readFile(t testing.TB, fileSystem vfs.FS, path string) []byte {
 	file, err := fileSystem.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := io.ReadAll(file)
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 	return content
 }
 
 func replaceFile(t testing.TB, fileSystem vfs.FS, path string, content []byte) {
 	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.Write(slices.Clone(content))
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 func TestEveryFlipTruncationAndRemovalIsHarmlessOrReported(t *testing.T) {
@@ -84,7 +78,7 @@ func TestEveryFlipTruncationAndRemovalIsHarmlessOrReported(t *testing.T) {
 		for index, variant := range variants {
 			damaged := original.CrashClone(vfs.CrashCloneCfg{})
 			if variant == nil {
-				requireNoError(t, damaged.Remove(path))
+				require.NoError(t, damaged.Remove(path))
 			} else {
 				replaceFile(t, damaged, path, variant)
 			}
@@ -101,7 +95,7 @@ func TestDamageBeforeALaterWriteIsReportedWithoutTheHead(t *testing.T) {
 	content := readFile(t, fileSystem, "/segments/00000001.seg")
 	content[2*headerBytes] ^= 1
 	replaceFile(t, fileSystem, "/segments/00000001.seg", content)
-	requireNoError(t, fileSystem.Remove("/HEAD"))
+	require.NoError(t, fileSystem.Remove("/HEAD"))
 	if _, _, _, _, err := recoverLog(t, fileSystem); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("Recover returned %v, expected ErrCorrupt", err)
 	}
@@ -127,10 +121,10 @@ func TestRepeatedPowerLossKeepsConfirmedRecordsAndIsNoDamage(t *testing.T) {
 				t.Fatalf("seed %d: recovered %d records, %d intact, of %d confirmed, with error %v", seed, count, intactCount, confirmedCount, err)
 			}
 			log, err := files.StartLog(end, 30_000)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for ; survivor == nil; count += 2 {
 				confirmedCount = count
-				requireNoError(t, log.Append([]Record{buildRecord(count+1, random.IntN(12_000)), buildRecord(count+2, random.IntN(100))}))
+				require.NoError(t, log.Append([]Record{buildRecord(count+1, random.IntN(12_000)), buildRecord(count+2, random.IntN(100))}))
 			}
 			disk = survivor
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 const firstSegmentPath = "/segments/00000001.seg"
@@ -14,7 +15,7 @@ const firstSegmentPath = "/segments/00000001.seg"
 func recoverWithoutHead(t *testing.T, original *vfs.MemFS, content []byte) (count uint64, err error) {
 	damaged := original.CrashClone(vfs.CrashCloneCfg{})
 	replaceFile(t, damaged, firstSegmentPath, content)
-	requireNoError(t, damaged.Remove("/HEAD"))
+	require.NoError(t, damaged.Remove("/HEAD"))
 	_, _, _, count, err = recoverLog(t, damaged)
 	return count, err
 }
@@ -23,14 +24,14 @@ func recoverWithoutHead(t *testing.T, original *vfs.MemFS, content []byte) (coun
 func writeSegment(t *testing.T) (fileSystem *vfs.MemFS, lastStart int) {
 	fileSystem = vfs.NewCrashableMem()
 	files, end, _, _, err := recoverLog(t, fileSystem)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	log, err := files.StartLog(end, 1<<20)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for index := range uint64(3) {
 		lastStart = int(log.GetEnd().Offset)
-		requireNoError(t, log.Append([]Record{buildRecord(index+1, 1200)}))
+		require.NoError(t, log.Append([]Record{buildRecord(index+1, 1200)}))
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	return fileSystem, lastStart
 }
 
