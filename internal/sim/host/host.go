@@ -70,13 +70,13 @@ func (s Settings) GetProfileDirectory(id DeviceID) string {
 
 // FindProcess returns the index of the client process that runs a device. A
 // user's devices are in different processes, so that they fail separately. With
-// hosts.offline_niceness, ProcessCount is even, and offline users get the odd indexes.
+// hosts.offline_niceness, ProcessCount is even, and users who are never online get the odd indexes.
 func (s Settings) FindProcess(users *population.Population, id DeviceID) int {
 	position := id.User/s.Partition.Count + id.Device
 	switch {
 	case s.Scenario.Hosts.OfflineNiceness == 0:
 		return position % s.ProcessCount
-	case users.IsOnline(id.User):
+	case users.IsEverOnline(id.User):
 		return 2 * position % s.ProcessCount
 	}
 	return (2*position + 1) % s.ProcessCount

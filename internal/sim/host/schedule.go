@@ -23,6 +23,9 @@ const (
 	maxConcurrentSyncs = 64
 )
 
+// minArchivedTime is the least time between two visits for which a profile is archived.
+const minArchivedTime = 8 * time.Minute
+
 // action is one entry of a device's schedule.
 type action struct {
 	at time.Duration
@@ -43,6 +46,9 @@ type visit struct {
 func (h *Host) listActions(id DeviceID) []action {
 	var actions []action
 	for _, change := range h.users.ListChanges(id.User) {
+		if change.Device == id.Device && change.OnlineBefore > 0 {
+			actions = append(actions, action{at: change.At - change.OnlineBefore, stayOnline: change.OnlineBefore, perform: func(*device, context.Context) error { return nil }})
+		}
 		if change.Device == id.Device {
 			actions = append(actions, action{at: change.At, stayOnline: change.StayOnline, perform: func(d *device, ctx context.Context) error {
 				return d.performChange(ctx, change)
@@ -168,6 +174,11 @@ func (h *Host) runVisits(ctx context.Context, id DeviceID, visits []visit, brief
 		if len(current.actions) == 0 {
 			continue
 		}
+		if current.actions[0].index > 0 && current.actions[0].at-h.GetElapsed() > minArchivedTime {
+			if err := h.archiveInTurn(id); err != nil {
+				return err
+			}
+		}
 		// A resumed visit whose next action is still ahead is online meanwhile.
 		if first := current.actions[0]; !current.isRunning || !h.isResumed() || first.stayOnline > 0 {
 			if err := h.waitUntil(ctx, first.at); err != nil {
@@ -178,7 +189,11 @@ func (h *Host) runVisits(ctx context.Context, id DeviceID, visits []visit, brief
 			return err
 		}
 	}
-	// One at a time, so that the compression yields to the actions while movers arrive.
+	return h.archiveInTurn(id)
+}
+
+// archiveInTurn archives one profile at a time, so that the compression yields to the actions while movers arrive.
+func (h *Host) archiveInTurn(id DeviceID) error {
 	h.archiveMutex.Lock()
 	defer h.archiveMutex.Unlock()
 	return h.archiveProfile(id)

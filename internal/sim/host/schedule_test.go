@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"example.org/vostok/internal/sim/population"
+	"example.org/vostok/internal/sim/scenario"
 )
 
 func TestActionsAreGroupedIntoVisits(t *testing.T) {
@@ -21,5 +24,28 @@ func TestActionsAreGroupedIntoVisits(t *testing.T) {
 	}
 	if expected := "running false: 1s 1s\nrunning true: 5s 7s 14s 17s\nrunning false: 20s\n"; actual != expected {
 		t.Fatalf("visits are\n%sexpected\n%s", actual, expected)
+	}
+}
+
+func TestMoverIsOnlineBeforeAndAfterTheChange(t *testing.T) {
+	settings, err := scenario.Parse([]byte(`version = 1
+name = "online"
+relays = { count = 2 }
+accounts = { count = 10 }
+contacts = { mean = 2 }
+waves = [{ relay = 1, start = "10m", online_before = "4m", stay_online = "1m" }]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	visits := (&Host{users: population.New(settings)}).listVisits(DeviceID{})
+	if len(visits) != 1 || !visits[0].isRunning {
+		t.Fatalf("visits are %+v, expected one that is running", visits)
+	}
+	var times []time.Duration
+	for _, next := range visits[0].actions {
+		times = append(times, next.at)
+	}
+	if actual, expected := fmt.Sprint(times), "[6m0s 10m0s 11m0s]"; actual != expected {
+		t.Errorf("the actions are at %s, expected %s", actual, expected)
 	}
 }

@@ -60,25 +60,28 @@ func (n *Network) createView(source string, region int, services []network.Servi
 		return "", err
 	}
 	nodes := slices.Concat(n.nodes, n.remoteNodes)
+	sourceIndex := slices.IndexFunc(n.nodes, func(candidate *Node) bool { return candidate.name == source })
+	isRegionView := region != 0 && sourceIndex < 0
 	var request proxyRequest
 	for _, destination := range nodes {
-		// The faults of a node on another host act in that host's proxies.
-		entry, isRemote := destination.entry, destination.ports.isRemote
-		if isRemote && isDevice {
+		// The faults of a node on another host act in that host's proxies. A region's view is created when
+		// all faults are known, and omits that second proxy where it can, because proxies cost more than relays.
+		entry, hasRemoteProxy := destination.entry, destination.ports.isRemote && (!isRegionView || destination.hasDeviceProxy)
+		if hasRemoteProxy && isDevice {
 			entry = destination.describeForDevices()
-		} else if isRemote {
+		} else if hasRemoteProxy {
 			entry = destination.ports.describeProxiedNode(entry.Domain)
 		}
 		for _, service := range services {
 			request.Routes = append(request.Routes, n.setRegions(route{
 				Listen: formatLoopback(0), Target: net.JoinHostPort(entry.Host, strconv.Itoa(entry.Port(service))),
-				Source: source, Destination: destination.name, Relay: entry.Domain, IsUncounted: isDevice || isRemote, HasNoRoundTrip: isRemote,
+				Source: source, Destination: destination.name, Relay: entry.Domain, IsUncounted: isDevice || hasRemoteProxy, HasNoRoundTrip: hasRemoteProxy,
 			}, region))
 		}
 	}
 	var siblings []*Node
-	if index := slices.IndexFunc(n.nodes, func(candidate *Node) bool { return candidate.name == source }); index >= 0 && n.nodes[index].isReplicated() {
-		siblings = n.listMembers(n.nodes[index].entry.Domain)
+	if sourceIndex >= 0 && n.nodes[sourceIndex].isReplicated() {
+		siblings = n.listMembers(n.nodes[sourceIndex].entry.Domain)
 	}
 	for _, sibling := range siblings {
 		request.Routes = append(request.Routes, route{

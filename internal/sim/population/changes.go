@@ -24,8 +24,8 @@ type Change struct {
 	Device int
 	// Now releases the announcement at once.
 	Now bool
-	// StayOnline is how long an offline user's device runs after the change.
-	StayOnline time.Duration
+	// OnlineBefore and StayOnline are how long an offline user's device runs before and after the change.
+	OnlineBefore, StayOnline time.Duration
 	// Relays are the relays of the list after the change, oldest first, if the
 	// device knows of every earlier change.
 	Relays []int
@@ -33,6 +33,11 @@ type Change struct {
 
 // IsMover reports whether the user has at least one change.
 func (p *Population) IsMover(user int) bool { return len(p.ListChanges(user)) > 0 }
+
+// IsEverOnline reports whether the user is online throughout, or after a change.
+func (p *Population) IsEverOnline(user int) bool {
+	return p.IsOnline(user) || slices.ContainsFunc(p.ListChanges(user), func(change Change) bool { return change.StayOnline > 0 })
+}
 
 // staysOnline reports whether the user is online throughout, or in movers.online_share.
 func (p *Population) staysOnline(user int) bool {
@@ -100,7 +105,7 @@ func (p *Population) ListChanges(user int) []Change {
 			change.Device = device
 			change.At, change.Now = arrival+step.At.Duration, step.Now
 			if p.staysOnline(user) {
-				change.StayOnline = wave.StayOnline.Duration
+				change.OnlineBefore, change.StayOnline = min(wave.OnlineBefore.Duration, change.At), wave.StayOnline.Duration
 			}
 			changes, relays = append(changes, change), change.Relays
 		}

@@ -393,7 +393,7 @@ func (r *runner) countDevices() (onlineCount, stayingCount int) {
 	for id := range r.settings.Partition.ScanActiveDevices(r.users) {
 		if r.users.IsOnline(id.User) {
 			onlineCount++
-		} else if slices.ContainsFunc(r.users.ListChanges(id.User), func(change population.Change) bool { return change.StayOnline > 0 }) {
+		} else if r.users.IsEverOnline(id.User) {
 			stayingCount++
 		}
 	}

@@ -129,7 +129,7 @@ func (r Returns) getEnd() time.Duration { return r.Start.Duration + r.Duration.D
 
 // Movers describes what offline users do after their changes.
 type Movers struct {
-	// OnlineShare is the share of them to whom Wave.StayOnline and Chat.MoverPairShare apply.
+	// OnlineShare is the share of them to whom Wave.OnlineBefore, Wave.StayOnline and Chat.MoverPairShare apply.
 	OnlineShare float64 `toml:"online_share"`
 	// Returns applies to the others. Its Start counts from the user's last change.
 	Returns Returns `toml:"returns"`
@@ -170,8 +170,9 @@ type Wave struct {
 	// on the remaining relays, in proportion to relay size.
 	PopularShare  float64 `toml:"popular_share"`
 	PopularRelays []int   `toml:"popular_relays"`
-	// StayOnline is how long an offline user's device runs after a change.
-	StayOnline Duration `toml:"stay_online"`
+	// OnlineBefore and StayOnline are how long an offline user's device runs before and after a change.
+	OnlineBefore Duration `toml:"online_before"`
+	StayOnline   Duration `toml:"stay_online"`
 	// NoticeAt, if positive, is when the relay announces its shutdown, and suggests PopularRelays.
 	NoticeAt Duration `toml:"notice_at"`
 	// StopAt, if positive, is when the relay's process ends permanently.
@@ -276,7 +277,7 @@ type Hosts struct {
 	RelayCores int `toml:"relay_cores"`
 	// RelaysShareCores makes those the same cores for all relay processes of a host.
 	RelaysShareCores bool `toml:"relays_share_cores"`
-	// OfflineNiceness, if positive, gives the devices of offline users client
+	// OfflineNiceness, if positive, gives the devices that are never online client
 	// processes of their own. Those and the audit run at this nice value.
 	OfflineNiceness int `toml:"offline_niceness"`
 	// SeedHorizon, if positive, lets the schedule start before the devices are

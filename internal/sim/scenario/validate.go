@@ -183,7 +183,9 @@ func (s *Scenario) validateWave(v *validator, index int) {
 	v.requireDuration(key+".duration", wave.Duration)
 	v.requireDuration(key+".notice_at", wave.NoticeAt)
 	v.requireDuration(key+".stop_at", wave.StopAt)
+	v.requireDuration(key+".online_before", wave.OnlineBefore)
 	v.requireDuration(key+".stay_online", wave.StayOnline)
+	v.require(wave.OnlineBefore.Duration == 0 || wave.StayOnline.Duration > 0, "%s.online_before is set, but %[1]s.stay_online is not", key)
 	v.require(index == 0 || wave.Start.Duration >= s.Waves[index-1].Start.Duration,
 		"%s.start is %v, which is before the start of the previous wave", key, wave.Start)
 	v.require(slices.Contains([]Curve{CurveUniform, CurvePeak, CurveRising}, wave.Curve),
