@@ -167,6 +167,9 @@ func (c *Checker) addEvent(event history.Event) {
 		owner.failedDestinations = append(owner.failedDestinations, event.Mailbox)
 	case history.AuditSkipped:
 		c.getUser(event.User).isSkipped = true
+	case history.AuditFailed:
+		owner := c.getUser(event.User)
+		owner.isSkipped, owner.hasFailedAudit = true, true
 	case history.DeviceOnline, history.DeviceOffline, history.DeviceLost, history.DeviceRestored:
 		c.getDevice(event).addPresence(event)
 	case history.ChangeRequested, history.ChangeSaved, history.ChangeQueued, history.OwnListSeen, history.RecordRelaysSeen,
@@ -223,8 +226,12 @@ func (c *Checker) Finish() *Summary {
 			c.summary.Counters[CounterChangesSaved] += int64(changeCount)
 		}
 		if current.isSkipped {
-			c.summary.Counters[CounterUsersNotAudited]++
-			c.addUnjudgedPairs(CounterPairsNotAudited, len(c.plan.ListAnnouncers(index)))
+			userCounter, pairCounter := CounterUsersNotAudited, CounterPairsNotAudited
+			if current.hasFailedAudit {
+				userCounter, pairCounter = CounterUsersWithFailedAudit, CounterPairsWithFailedAudit
+			}
+			c.summary.Counters[userCounter]++
+			c.addUnjudgedPairs(pairCounter, len(c.plan.ListAnnouncers(index)))
 			continue
 		}
 		for _, mover := range c.plan.ListAnnouncers(index) {

@@ -83,9 +83,9 @@
 // # Lost hosts
 //
 // A pair of a mover and a contact is not judged if one of them was on a lost host, if it failed
-// and one of their relays was, or if the audit had no time for the contact. The counters that
-// start with pairs_not_judged_ count these by cause. A relay on a lost host exempts repeats
-// like one that has lost its disk.
+// and one of their relays was, or if the audit had no time for the contact. Nor is it if the
+// contact's audit failed, which fails the run. The counters that start with pairs_not_judged_
+// count these by cause. A relay on a lost host exempts repeats like one that has lost its disk.
 //
 // A holder that has lost two record relays releases 6 minutes late. A missing update of that
 // mover is therefore not judged if both were lost by 3 minutes after the hold, and the audit

@@ -123,3 +123,12 @@ func TestUserWhomTheAuditSkippedIsNotJudged(t *testing.T) {
 		t.Errorf("%d pairs are judged with the counters %v, expected none, and one pair, message and user without a verdict", summary.Promises.Reach.Checked, counters)
 	}
 }
+
+func TestUserWhoseAuditFailedIsNotJudged(t *testing.T) {
+	summary := judgeEvents(append(moveAlice(), history.Event{Kind: history.AuditFailed, At: auditTime, User: bob}))
+	requireVerdict(t, summary, "")
+	if counters := summary.Counters; summary.Promises.Reach.Checked != 0 || counters[CounterPairsNotJudged] != 1 ||
+		counters[CounterPairsWithFailedAudit] != 1 || counters[CounterUsersWithFailedAudit] != 1 || counters[CounterUsersNotAudited] != 0 {
+		t.Errorf("%d pairs are judged with the counters %v, expected none, and one pair and user with a failed audit", summary.Promises.Reach.Checked, counters)
+	}
+}

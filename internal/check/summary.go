@@ -40,7 +40,7 @@ const (
 	// CounterInjectedUpdates counts fetched updates that a fault made.
 	CounterInjectedUpdates = "injected_updates_fetched"
 	// CounterPairsNotJudged counts pairs of a mover and a contact without a verdict, as the sum of the
-	// next four. It lacks the pairs whose contact was on a lost host, which no other host knows.
+	// next five. It lacks the pairs whose contact was on a lost host, which no other host knows.
 	CounterPairsNotJudged = "pairs_not_judged"
 	// CounterPairsWithLostMover counts those whose mover was on a lost host.
 	CounterPairsWithLostMover = "pairs_not_judged_mover_lost"
@@ -50,10 +50,14 @@ const (
 	CounterPairsAwaitingRelease = "pairs_not_judged_record_relays_lost"
 	// CounterPairsNotAudited counts those whose contact the audit skipped.
 	CounterPairsNotAudited = "pairs_not_judged_not_audited"
-	// CounterChatNotJudged counts the messages without a verdict, because of a lost relay or a skipped recipient.
+	// CounterPairsWithFailedAudit counts those whose contact's audit failed.
+	CounterPairsWithFailedAudit = "pairs_not_judged_audit_failed"
+	// CounterChatNotJudged counts the messages without a verdict, because of a lost relay or a recipient without an audit.
 	CounterChatNotJudged = "chat_not_judged"
 	// CounterUsersNotAudited counts the users for whom the audit had no time.
 	CounterUsersNotAudited = "users_not_audited"
+	// CounterUsersWithFailedAudit counts the users whose audit failed. A run with any must not pass.
+	CounterUsersWithFailedAudit = "users_audit_failed"
 	// CounterChatResends counts, for each message and recipient, the submissions after the first.
 	// One to some members of a group counts for all.
 	CounterChatResends = "chat_resends"

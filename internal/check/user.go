@@ -14,11 +14,11 @@ type user struct {
 	isLocal bool
 	// isTampered is true if a fault has copied or removed the user's updates.
 	isTampered bool
-	// isSkipped is true if the audit had no time for the user, who is then judged only as a sender.
-	isSkipped bool
-	devices   []*device
-	updates   []update
-	mail      []fetchedMail
+	// isSkipped is true if the audit had no time for the user or hasFailedAudit. The user is then judged only as a sender.
+	isSkipped, hasFailedAudit bool
+	devices                   []*device
+	updates                   []update
+	mail                      []fetchedMail
 	// sentChat has an entry for each message and recipient.
 	sentChat map[chatKey]*sentChat
 	uploads  map[uint64][]listedRecipient

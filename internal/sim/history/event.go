@@ -115,6 +115,8 @@ const (
 	AuditSkipped
 	// DestinationFailed: an attempt to add an address has failed. Mailbox (digest of the relay's domain).
 	DestinationFailed
+	// AuditFailed: the audit could not read all mailboxes or devices of the user.
+	AuditFailed
 
 	kindLimit
 )

@@ -16,6 +16,7 @@ var kindNames = [kindLimit]string{
 	FaultFired: "fault", ActionFinished: "action-finished", MailboxTampered: "mailbox-tampered",
 	ChangeOmitted: "change-omitted", ChangeProposed: "change-proposed", ContactBlocked: "contact-blocked", ContactUnblocked: "contact-unblocked",
 	ContactImported: "contact-imported", AuditSkipped: "audit-skipped", DestinationFailed: "destination-failed",
+	AuditFailed: "audit-failed",
 }
 
 // flagNames follows the order of the bits.

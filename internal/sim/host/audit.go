@@ -25,8 +25,8 @@ const (
 	userAuditTimeout = 10 * time.Minute
 	// minAuditOverrun is how long the users in progress at Settings.AuditDeadline may still take.
 	minAuditOverrun = time.Minute
-	// maxMailboxAttempts outlasts a change of leader on an overloaded host.
-	maxMailboxAttempts = 8
+	// maxLoginAttempts limits the attempts at a mailbox whose relay rejects the credentials.
+	maxLoginAttempts = 8
 	// auditsPerCore keeps the cores busy while audits wait for round trips.
 	auditsPerCore = 12
 )
@@ -60,8 +60,11 @@ func (h *Host) auditUsers(ctx context.Context, start time.Time) error {
 		progress := float64(position.Add(1)-1) / float64(len(users))
 		deadline := computeApplyDeadline(h.settings.Scenario.Audit.ApplyTime.Duration, progress, h.users.GetRelayLoad(user))
 		devices := h.selectAuditedDevices(user, time.Since(started) < deadline)
-		if err := h.auditUser(ctx, user, devices); err != nil && failureCount.Add(1) == 1 {
-			firstFailure = fmt.Errorf("user %d: %w", user, err)
+		if err := h.auditUser(ctx, user, devices); err != nil {
+			h.Append(history.Event{Kind: history.AuditFailed, User: uint32(user), At: h.GetElapsed()})
+			if failureCount.Add(1) == 1 {
+				firstFailure = fmt.Errorf("user %d: %w", user, err)
+			}
 		}
 		h.addCounts(Counts{AuditedUsers: 1, AuditedByClient: min(len(devices), 1)})
 		return nil
@@ -285,27 +288,41 @@ func (h *Host) splitAccounts(user int, accounts []population.Account) (required,
 
 // readMailbox returns the events of the mail of account, or none if its relay is gone or is lost meanwhile.
 func (h *Host) readMailbox(ctx context.Context, user int, account population.Account, recorder *observe.Recorder) ([]history.Event, error) {
-	domain, started := account.Address.Domain(), time.Now()
+	domain := account.Address.Domain()
 	ctx, cancel := h.cancelOnLoss(ctx, domain)
 	defer cancel()
-	for attempt := 1; !h.isRelayGone(domain); attempt++ {
-		var events []history.Event
+	var events []history.Event
+	err := retryMailboxRead(ctx, func() error {
+		if events = nil; h.isRelayGone(domain) {
+			return nil
+		}
 		err := h.scanMailbox(ctx, user, account, func(mail observe.Mail) {
 			if event, isRecorded := recorder.InspectMail(mail); isRecorded {
 				event.Flags |= history.Audited
 				events = append(events, event)
 			}
 		})
-		if err == nil {
-			return events, nil
+		if err != nil {
+			h.logger.Warn("cannot read a mailbox", "user", user, "error", err)
 		}
-		h.logger.Warn("cannot read a mailbox", "user", user, "attempt", attempt, "error", err)
-		isLast := attempt >= maxMailboxAttempts && time.Since(started) > h.settings.LossDetectionTimeout
-		if (isLast || clock.System().Sleep(ctx, retryBackoff.Delay(attempt-1)) != nil) && !h.isRelayGone(domain) {
-			return nil, err
+		return err
+	})
+	if err != nil && h.isRelayGone(domain) {
+		return nil, nil
+	}
+	return events, err
+}
+
+// retryMailboxRead calls read until it succeeds or ctx ends, as a device does, because an overloaded relay
+// can refuse, evict or time out any number of sessions. Only a refused login ends it earlier.
+func retryMailboxRead(ctx context.Context, read func() error) error {
+	for attempt := 1; ; attempt++ {
+		err := read()
+		isLast := errors.Is(err, fetch.ErrLoginRefused) && attempt >= maxLoginAttempts
+		if err == nil || isLast || clock.System().Sleep(ctx, retryBackoff.Delay(attempt-1)) != nil {
+			return err
 		}
 	}
-	return nil, nil
 }
 
 // scanMailbox calls visit for each mail of account. It makes the requests of a device that fetches

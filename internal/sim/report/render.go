@@ -164,7 +164,7 @@ func (r *Report) describeVerdict() string {
 }
 
 func (r *Report) isPartial() bool {
-	return len(r.LostHosts) > 0 || r.Counters[check.CounterUsersNotAudited]+r.Counters[check.CounterPairsNotJudged] > 0
+	return len(r.LostHosts) > 0 || r.Counters[check.CounterUsersNotAudited]+r.Counters[check.CounterUsersWithFailedAudit]+r.Counters[check.CounterPairsNotJudged] > 0
 }
 
 // describeCoverage says which pairs have no verdict, or returns "".
@@ -185,6 +185,7 @@ func (r *Report) describeCoverage() string {
 		{check.CounterPairsWithLostRelay, "pair", "whose update was late or missing after the loss of a relay of either user"},
 		{check.CounterPairsAwaitingRelease, "pair", "whose update was missing, but not yet due after the loss of two record relays"},
 		{check.CounterPairsNotAudited, "pair", "whose contact was not audited"},
+		{check.CounterPairsWithFailedAudit, "pair", "whose contact's audit failed"},
 		{check.CounterChatNotJudged, "chat message", "with a lost relay or a recipient who was not audited"},
 	} {
 		if count := r.Counters[cause.counter]; count > 0 {

@@ -282,6 +282,9 @@ func (r *Report) Err() error {
 	if count := len(r.MissingHosts); count > 0 {
 		problems = append(problems, fmt.Sprintf("results are missing for %d of %d hosts, starting with host %d", count, r.HostCount, r.MissingHosts[0]))
 	}
+	if count := r.Counters[check.CounterUsersWithFailedAudit]; count > 0 {
+		problems = append(problems, "no verdict on "+formatAmount(count, "user")+" whose audit failed")
+	}
 	if r.Promises.Reach.Checked == 0 && r.Counters[check.CounterPairsNotJudged] > 0 {
 		problems = append(problems, "no pair of a mover and a contact was judged")
 	}

@@ -237,3 +237,10 @@ func TestFaultThatNeverFiredFailsTheReportUnlessOptional(t *testing.T) {
 		}
 	}
 }
+
+func TestFailedAuditFailsTheReportAndIsNotJudged(t *testing.T) {
+	host := makeHost(0, 1)
+	host.Check.Counters = map[string]int64{check.CounterUsersWithFailedAudit: 2, check.CounterPairsWithFailedAudit: 250, check.CounterPairsNotJudged: 250}
+	_, page := writeReport(t, host)
+	requireInOrder(t, page, "verdict failed", "no verdict on 2 users whose audit failed", "80.0% of the pairs", "250 pairs whose contact&#39;s audit failed")
+}

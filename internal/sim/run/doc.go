@@ -21,6 +21,9 @@
 // moved and lost no relay, and that the scenario has no fault of a disk or clock. The counter
 // former_mailboxes_skipped counts these, and audit.apply_share = 1 reads all.
 //
+// The audit retries a mailbox for up to 10 minutes, unless its relay rejects the
+// credentials. A user whose audit fails gets no verdict, and the run fails.
+//
 // # Profiles
 //
 // With --cpu-profiles, each relay process writes a CPU profile and a heap profile for each
