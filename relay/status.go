@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/buildinfo"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 )
@@ -53,6 +54,8 @@ type Status struct {
 	HeldAnnouncements uint64 `json:"held_announcements"`
 	// ReleasedAnnouncements still have pending recipients.
 	ReleasedAnnouncements uint64 `json:"released_announcements"`
+	// PendingAnnouncements says on which relays those recipients are.
+	PendingAnnouncements PendingAnnouncements `json:"pending_announcements,omitzero"`
 	// QueuedDeliveries counts the recipients that are waiting in the queue.
 	QueuedDeliveries uint64 `json:"queued_deliveries"`
 	// UnreadableQueuedMessages counts the quarantined messages, whose recipients QueuedDeliveries omits.
@@ -110,6 +113,9 @@ type Status struct {
 	// IsServing is false on a node that is not the leader.
 	IsServing bool `json:"is_serving"`
 }
+
+// PendingAnnouncements says what the released announcements have left to deliver.
+type PendingAnnouncements = holder.Pending
 
 // IsSettled reports whether the relay has nothing to release, forward, deliver
 // or compact. It ignores CompactionDebtBytes, which stays above zero until a
@@ -183,6 +189,7 @@ func (s *Server) readStatus(ctx context.Context, set *services, status *Status) 
 	})
 	uploads := set.holder.GetStats()
 	status.HeldAnnouncements, status.ReleasedAnnouncements = uploads.Held, uploads.Released
+	status.PendingAnnouncements = set.holder.GetPending()
 
 	drains, drainErr := set.drains.GetStats(ctx)
 	status.RemainingUsers, status.Drains, status.DrainBacklogs = activeCount-min(drains.Active, activeCount), drains.Active, drains.Backlogs

@@ -335,6 +335,8 @@ func (t *task) computeWait(now time.Time) (next wait) {
 	if due := u.getDueTime(); now.Before(due) {
 		if u.hasRecipients() || u.needsReport {
 			next.until = clock.Earliest(next.until, due)
+		} else {
+			next.isIdle = true
 		}
 		return next
 	}
@@ -350,6 +352,9 @@ func (t *task) computeWait(now time.Time) (next wait) {
 		next.until = backoff
 	}
 	next.deferred = u.listDeferred()
+	if next.isIdle = !isSending; next.isIdle {
+		next.pendingDomains = u.listPendingDomains()
+	}
 	for target := range u.iterateDestinations {
 		if target.ticket.IsZero() && (!t.isOpen(target.domain) || now.Before(target.retryAt)) {
 			next.addUnqueued(target)

@@ -43,6 +43,9 @@ type entry struct {
 	blockedBy []string
 	// unqueued is counted in scheduler.unqueuedCounts.
 	unqueued []domainCount
+	// isIdle and pendingDomains are those of the last wait. hasChanged means that the upload was stored again since that round began.
+	isIdle, hasChanged bool
+	pendingDomains     []pendingDomain
 	// deferred has the addresses that are polled. shouldRetry is set if one of them may receive now.
 	deferred    []unique.Handle[address.Address]
 	shouldRetry atomic.Bool
@@ -85,6 +88,7 @@ func (s *scheduler) add(id identifier, chargedTo store.Owner, dueAt, runAt, now 
 		}
 	}
 	added := s.entries[id]
+	added.hasChanged = true
 	if !added.dueAt.Equal(dueAt) {
 		added.dueAt, added.releaseAt = dueAt, s.alignRelease(dueAt, now)
 	}
@@ -188,6 +192,7 @@ func (s *scheduler) takeDue(now time.Time, limit int) (due []*entry, next time.T
 			}
 		}
 		taken.isTaken, taken.runAt, taken.blockedBy = true, time.Time{}, nil
+		taken.isIdle, taken.hasChanged = taken.isIdle && !taken.hasChanged, false
 		due, s.sending[taken.owner] = append(due, taken), taken
 	}
 	return due, time.Time{}
@@ -203,6 +208,9 @@ type wait struct {
 	unqueued []domainCount
 	// deferred has the recipients whose backoff ends if their mailbox returns.
 	deferred []unique.Handle[address.Address]
+	// isIdle means that the upload is not sending, and that pendingDomains has all its destinations.
+	isIdle         bool
+	pendingDomains []pendingDomain
 }
 
 func (w wait) isFinished() bool { return w.until.IsZero() && len(w.domains) == 0 }
@@ -212,7 +220,7 @@ func (s *scheduler) release(taken *entry, next wait) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.replaceUnqueued(taken, next.unqueued)
-	taken.deferred = next.deferred
+	taken.deferred, taken.isIdle, taken.pendingDomains = next.deferred, next.isIdle, next.pendingDomains
 	if next.isSending {
 		s.sending[taken.owner] = taken
 	} else if s.sending[taken.owner] == taken {

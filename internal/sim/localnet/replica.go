@@ -135,7 +135,14 @@ func (n *Network) waitUntilRedundant(ctx context.Context) error {
 }
 
 // IsSettled is relay.Status.IsSettled, and also false while a replicated relay
-// lacks a node: the status of a follower says nothing about the queues.
+// lacks a node or a serving leader: the status of a follower says nothing about the queues.
 func IsSettled(status relay.Status) bool {
-	return status.IsSettled() && (status.Cluster == nil || status.Cluster.IsRedundant())
+	return status.IsSettled() && (status.Cluster == nil || status.Cluster.IsRedundant() && HasLeader(status))
+}
+
+// HasLeader reports whether the node of a replicated relay serves, or knows of another leader. It is
+// false for a leader that is still starting its services, and therefore reports empty queues.
+func HasLeader(status relay.Status) bool {
+	leader := status.Cluster.Nodes[status.Cluster.Node-1].Leader
+	return leader != 0 && (leader != status.Cluster.Node || status.IsServing)
 }

@@ -213,6 +213,8 @@ type Host struct {
 	FiredCounts []int64 `json:"fired_counts,omitempty"`
 	// IsResumed means that Usage starts at the host's last restart.
 	IsResumed bool `json:"is_resumed,omitempty"`
+	// IsUnsettled means that a relay of this host was not idle when the wait before the audit ended.
+	IsUnsettled bool `json:"is_unsettled,omitempty"`
 	// LostHosts stopped answering during the run.
 	LostHosts []int `json:"lost_hosts,omitempty"`
 	// AutomaticMoves is nil without an automatic wave.

@@ -45,6 +45,8 @@ type Report struct {
 	// and a contact with a verdict; it assumes that the lost hosts had as many as the others.
 	LostHosts   []int   `json:"lost_hosts,omitempty"`
 	JudgedShare float64 `json:"judged_share"`
+	// UnsettledHosts had a relay with work left when the audit began.
+	UnsettledHosts []int `json:"unsettled_hosts,omitempty"`
 	// ResumedHosts lost power and restarted their relays. Usage lacks what these had consumed before.
 	ResumedHosts []int `json:"resumed_hosts,omitempty"`
 
@@ -183,6 +185,9 @@ func Merge(directories ...string) (*Report, error) {
 			if !host.HasOnlyRelays {
 				userHostCount++
 			}
+			if host.IsUnsettled {
+				report.UnsettledHosts = append(report.UnsettledHosts, host.Index)
+			}
 			if host.IsResumed {
 				report.ResumedHosts = append(report.ResumedHosts, host.Index)
 			}
@@ -228,6 +233,7 @@ func Merge(directories ...string) (*Report, error) {
 		}
 	}
 	total.Settle()
+	slices.Sort(report.UnsettledHosts)
 	report.HostPhases = activity.Summarize(logs, hostPhaseNames)
 	if slices.Sort(report.ResumedHosts); len(report.ResumedHosts) > 0 {
 		report.Notes = append(report.Notes, fmt.Sprintf("%d hosts lost power and resumed. The CPU time, operations and bytes of their relays count only from then.", len(report.ResumedHosts)))
@@ -279,6 +285,10 @@ func computeRatio(dividend, divisor float64) float64 {
 // Err returns why the run failed, or nil if it passed.
 func (r *Report) Err() error {
 	var problems []string
+	if count := len(r.UnsettledHosts); count > 0 {
+		problems = append(problems, fmt.Sprintf("the wait for the relays to settle ended with mail still queued, or other work left, on %d of %d hosts, "+
+			"starting with host %d, so a delivery that the audit did not find may be late and not lost", count, r.HostCount, r.UnsettledHosts[0]))
+	}
 	if count := len(r.MissingHosts); count > 0 {
 		problems = append(problems, fmt.Sprintf("results are missing for %d of %d hosts, starting with host %d", count, r.HostCount, r.MissingHosts[0]))
 	}

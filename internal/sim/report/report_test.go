@@ -244,3 +244,10 @@ func TestFailedAuditFailsTheReportAndIsNotJudged(t *testing.T) {
 	_, page := writeReport(t, host)
 	requireInOrder(t, page, "verdict failed", "no verdict on 2 users whose audit failed", "80.0% of the pairs", "250 pairs whose contact&#39;s audit failed")
 }
+
+func TestVerdictStartsWithTheExpiredSettleTimeout(t *testing.T) {
+	unsettled := makeHost(1, 2)
+	unsettled.IsUnsettled, unsettled.Check.Promises.Reach.Violations = true, 3
+	_, page := writeReport(t, makeHost(0, 2), unsettled)
+	requireInOrder(t, page, "Failed: the wait for the relays to settle ended with mail still queued", "1 of 2 hosts, starting with host 1", "violations of reach: 3")
+}

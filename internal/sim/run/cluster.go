@@ -193,32 +193,38 @@ func (r *runner) findBusyRelay(ctx context.Context, previous *relay.Status) (*re
 // to a relay that was already asked.
 func (r *runner) waitUntilSettled(ctx context.Context, deadline time.Time) (bool, error) {
 	var busy *relay.Status
+	var isBusy bool
 	deadline = r.limitDeadline(time.Now(), deadline)
 	for isConfirming, needsPoll, started := false, true, time.Now(); ; {
 		state := stateSettled
 		if needsPoll {
 			var err error
-			if busy, err = r.findBusyRelay(ctx, busy); err != nil {
-				state = stateTimedOut
+			busy, err = r.findBusyRelay(ctx, busy)
+			// A relay that is too busy to answer must not start the audit on all hosts.
+			if isBusy = busy != nil; errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil && time.Now().Before(deadline) {
+				isBusy, err = true, nil
+			} else if err != nil {
+				isBusy, state = true, stateTimedOut
 			}
 			if err := r.tolerateFailure(ctx, "wait until the relays have settled", err); err != nil {
 				return false, err
 			}
 		}
-		if busy != nil {
+		if isBusy {
 			r.extendSettleSpan()
 		}
 		if busy != nil && time.Now().After(deadline) {
 			state = stateTimedOut
 			r.result.Errors = append(r.result.Errors, fmt.Sprintf("the time for settling has passed, and a relay still reports %+v", *busy))
-		} else if busy != nil {
+		} else if isBusy {
 			state = max(state, stateBusy)
 		}
 		state, err := r.computeMaximum(ctx, state)
+		r.result.IsUnsettled = state == stateTimedOut && isBusy
 		if err != nil || state == stateTimedOut || state == stateSettled && isConfirming {
 			return err == nil && state == stateSettled, err
 		}
-		if isConfirming, needsPoll = state == stateSettled, state == stateSettled || busy != nil; isConfirming {
+		if isConfirming, needsPoll = state == stateSettled, state == stateSettled || isBusy; isConfirming {
 			continue
 		}
 		// The error of the window's end stays below a twentieth of the wait.

@@ -10,8 +10,9 @@
 // hosts.seed_horizon. Only the actions of one device wait for each other.
 //
 // Settling ignores deliveries to a relay that no longer exists, and those that a relay defers
-// after it has lost its disk. After any loss, it also ignores released uploads that have made
-// no progress for 150 seconds.
+// after it has lost its disk. It waits for a released upload while that has any other recipient,
+// and for a relay that is too busy to answer. If settle_timeout expires first, the audit begins
+// anyway, and the run fails with a verdict that says so.
 //
 // # Audit
 //

@@ -93,7 +93,6 @@ type runner struct {
 	result report.Host
 	// lostRelays holds the domains of the relays on lost hosts.
 	lostRelays atomic.Pointer[[]string]
-	stalls     stallDetector
 	// failureMutex serializes recordFailure.
 	failureMutex sync.Mutex
 }

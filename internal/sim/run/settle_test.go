@@ -2,9 +2,9 @@ package run
 
 import (
 	"testing"
-	"time"
 
 	"example.org/vostok/internal/relay/replica"
+	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/relay"
 )
 
@@ -32,17 +32,36 @@ func TestSettlingIgnoresOnlyDeliveriesThatALossExplains(t *testing.T) {
 	}
 }
 
-func TestUploadsAreStalledOnlyWithoutProgress(t *testing.T) {
-	var stalls stallDetector
-	start := time.Now()
-	for _, step := range []struct {
-		count    uint64
-		elapsed  time.Duration
+func TestSettlingWaitsForEveryUploadThatCanStillDeliver(t *testing.T) {
+	isStopped := func(domain string) bool { return domain == "stopped.test" }
+	losesData := func(domain string) bool { return domain == "restored.test" }
+	for _, test := range []struct {
+		pending  relay.PendingAnnouncements
 		expected bool
-	}{{5, 0, false}, {4, stallTimeout, false}, {4, stallTimeout + time.Second, false}, {4, 2 * stallTimeout, true}} {
-		stalls.isStalled(relay.Status{Domain: "a.test", Cluster: &replica.Status{}}, start.Add(step.elapsed))
-		if actual := stalls.isStalled(relay.Status{Domain: "a.test", ReleasedAnnouncements: step.count}, start.Add(step.elapsed)); actual != step.expected {
-			t.Errorf("isStalled is %t at %+v", actual, step)
+	}{
+		{relay.PendingAnnouncements{Domains: []string{"stopped.test"}, DecliningDomains: []string{"restored.test", "stopped.test"}}, true},
+		{relay.PendingAnnouncements{Domains: []string{"stopped.test"}, ActiveCount: 1}, false},
+		{relay.PendingAnnouncements{Domains: []string{"intact.test", "stopped.test"}}, false},
+		{relay.PendingAnnouncements{Domains: []string{"restored.test"}}, false},
+		{relay.PendingAnnouncements{DecliningDomains: []string{"intact.test"}}, false},
+	} {
+		if actual := isSettledDespiteLosses(relay.Status{ReleasedAnnouncements: 2, PendingAnnouncements: test.pending}, isStopped, losesData); actual != test.expected {
+			t.Errorf("isSettledDespiteLosses = %v for %+v", actual, test)
+		}
+	}
+}
+
+func TestLeaderIsNotSettledBeforeItServes(t *testing.T) {
+	var nodes []replica.NodeStatus
+	for _, role := range []replica.Role{replica.RoleLeader, replica.RoleFollower, replica.RoleFollower} {
+		nodes = append(nodes, replica.NodeStatus{Report: replica.Report{Role: role, Leader: 1}})
+	}
+	for _, test := range []struct {
+		node                uint64
+		isServing, expected bool
+	}{{1, false, false}, {1, true, true}, {2, false, true}} {
+		if actual := localnet.IsSettled(relay.Status{IsServing: test.isServing, Cluster: &replica.Status{Node: test.node, Nodes: nodes}}); actual != test.expected {
+			t.Errorf("IsSettled = %v for %+v", actual, test)
 		}
 	}
 }

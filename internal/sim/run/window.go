@@ -58,7 +58,6 @@ func (r *runner) runWindow(ctx context.Context) error {
 
 	r.progress.enterPhase(PhaseSchedule)
 	defer r.startSampling(ctx)()
-	defer r.startStallSampling(ctx)()
 	stopReadings := sync.OnceValue(r.startPhaseReadings(ctx))
 	defer stopReadings()
 	var measured reading
