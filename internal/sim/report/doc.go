@@ -17,6 +17,9 @@
 //     shortened, sampled or seeded.
 //   - contact_deliveries counts the updates found in eligible contacts' mailboxes: at most one
 //     per mover, contact and burst.
+//   - audited_share is below 1 if the audit skipped users or failed, or if a host with users has
+//     no result. estimated_deliveries is contact_deliveries divided by it, and is the basis of
+//     all figures per delivery, second and CPU-second. The report then marks those as scaled.
 //   - relay_cpu_seconds is the user and system time of all relay processes in the measured
 //     window, from the kernel.
 //   - operations sums the relays' own counters in the window, such as commits, fsyncs,

@@ -106,18 +106,22 @@ func (r *Report) buildMainTables() []table {
 	}
 	costs := table{Header: []string{"Measurement", "Value"}}
 	costs.addRow("contact deliveries", r.ContactDeliveries)
+	scaled := r.getScaledSuffix()
+	if scaled != "" {
+		costs.addRow("contact deliveries"+scaled, r.EstimatedDeliveries)
+	}
 	costs.addRow("applied by a real client", r.Counters[check.CounterAppliedDeliveries])
 	costs.addRow("failed attempts to add an address", r.Counters[CounterFailedChanges])
 	costs.addRow("measured window", fmt.Sprintf("%.1f s", r.WindowSeconds))
-	costs.addRow("sustained deliveries per second", fmt.Sprintf("%.0f", r.SustainedDeliveriesPerSecond))
+	costs.addRow("sustained deliveries per second"+scaled, fmt.Sprintf("%.0f", r.SustainedDeliveriesPerSecond))
 	costs.addRow("peak cores of the busiest relay", r.RelayPeakCores)
 	costs.addRow("record reads per second", r.RecordReads)
 	costs.addRow("relay CPU", fmt.Sprintf("%.1f s", r.RelayCPUSeconds))
-	costs.addRow("deliveries per relay CPU-second", r.DeliveriesPerRelayCPUSecond)
-	costs.addRow("the same, with the audit's fetch", r.DeliveriesPerRelayCPUSecondWithFetch)
+	costs.addRow("deliveries per relay CPU-second"+scaled, r.DeliveriesPerRelayCPUSecond)
+	costs.addRow("the same, with the audit's fetch"+scaled, r.DeliveriesPerRelayCPUSecondWithFetch)
 	costs.addRow("former mailboxes that the audit skipped", r.Counters[CounterSkippedMailboxes])
-	costs.addRow("federation bytes per delivery", r.FederationBytesPerDelivery)
-	costs.addRow("stored bytes per delivery", r.StoredBytesPerDelivery)
+	costs.addRow("federation bytes per delivery"+scaled, r.FederationBytesPerDelivery)
+	costs.addRow("stored bytes per delivery"+scaled, r.StoredBytesPerDelivery)
 	costs.addRow("peak memory of the largest relay", fmt.Sprintf("%d MiB", r.RelayPeakMemoryBytes>>20))
 	return slices.DeleteFunc([]table{
 		r.AutomaticMoves.buildTable(), r.SuddenDeath.buildTable(), latencies, costs, r.buildFinishTable(), r.buildLoadTable(), r.buildPhaseTable(slices.Sorted(maps.Keys(r.Operations))),
@@ -165,6 +169,28 @@ func (r *Report) describeVerdict() string {
 
 func (r *Report) isPartial() bool {
 	return len(r.LostHosts) > 0 || r.Counters[check.CounterUsersNotAudited]+r.Counters[check.CounterUsersWithFailedAudit]+r.Counters[check.CounterPairsNotJudged] > 0
+}
+
+// getScaledSuffix returns the end of the label of a figure that uses EstimatedDeliveries.
+func (r *Report) getScaledSuffix() string {
+	if r.AuditedShare == 0 || r.AuditedShare == 1 {
+		return ""
+	}
+	return " (scaled)"
+}
+
+// describeScaling explains the figures with getScaledSuffix, or returns "".
+func (r *Report) describeScaling() string {
+	if r.getScaledSuffix() == "" {
+		return ""
+	}
+	text := fmt.Sprintf("The audit read the mailboxes of %.1f%% of the pairs, and found %s deliveries. Figures marked as scaled use the estimate of %s for all pairs, "+
+		"and divide the audit's CPU time by the same share. The plot of reached contacts is not scaled.",
+		100*r.AuditedShare, formatCount(r.ContactDeliveries), formatCount(r.EstimatedDeliveries))
+	if len(r.LostHosts)+len(r.MissingHosts) > 0 {
+		text += " The CPU time and the bytes of relays on lost or missing hosts are not counted."
+	}
+	return text
 }
 
 // describeCoverage says which pairs have no verdict, or returns "".
@@ -265,6 +291,9 @@ func (r *Report) Print(w io.Writer) {
 	if coverage := r.describeCoverage(); coverage != "" {
 		fmt.Fprintln(w, coverage)
 	}
+	if scaling := r.describeScaling(); scaling != "" {
+		fmt.Fprintln(w, scaling)
+	}
 	for _, note := range r.Notes {
 		fmt.Fprintln(w, "Note:", note)
 	}
@@ -287,6 +316,8 @@ func (r *Report) renderHTML() ([]byte, error) {
 		"Verdict":    r.describeVerdict(),
 		"Promises":   r.listPromises(),
 		"Coverage":   r.describeCoverage(),
+		"Scaling":    r.describeScaling(),
+		"Scaled":     r.getScaledSuffix(),
 		"Exemptions": r.listExemptions(),
 		"Faults":     r.describeFaults(),
 		"Errors":     r.Errors[:min(len(r.Errors), maxShownErrors)],

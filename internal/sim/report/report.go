@@ -60,11 +60,16 @@ type Report struct {
 	ContactDeliveries int64            `json:"contact_deliveries"`
 	Usage
 
+	// AuditedShare is the share of the pairs whose contact's mailboxes were read. The rates and the figures
+	// per delivery use EstimatedDeliveries, which is ContactDeliveries divided by it.
+	AuditedShare        float64 `json:"audited_share"`
+	EstimatedDeliveries int64   `json:"estimated_deliveries"`
+
 	DeliveriesPerRelayCPUSecond float64 `json:"deliveries_per_relay_cpu_second"`
 	DeliveriesPerSecond         float64 `json:"deliveries_per_second"`
 	FederationBytesPerDelivery  float64 `json:"federation_bytes_per_delivery"`
 	StoredBytesPerDelivery      float64 `json:"stored_bytes_per_delivery"`
-	// DeliveriesPerRelayCPUSecondWithFetch also counts the relays' CPU time in PhaseAudit.
+	// DeliveriesPerRelayCPUSecondWithFetch also counts the relays' CPU time in PhaseAudit, divided by AuditedShare.
 	DeliveriesPerRelayCPUSecondWithFetch float64 `json:"deliveries_per_relay_cpu_second_with_fetch"`
 	// SustainedDeliveriesPerSecond leaves out the first and the last tenth of the deliveries.
 	SustainedDeliveriesPerSecond float64 `json:"sustained_deliveries_per_second"`
@@ -256,13 +261,8 @@ func (r *Report) setResults(total *check.Summary, reportedShare float64) {
 	r.ReleaseToApplied = summarizeLatency(&total.ReleaseToApplied)
 	r.ChatLatency, r.ChangeLatency = summarizeLatency(&total.ChatLatency), summarizeLatency(&r.Timeline.Changes)
 	r.QuietChatLatency, r.PeakChatLatency = summarizeLatency(&r.Timeline.QuietChat), summarizeLatency(&r.Timeline.PeakChat)
-	r.SustainedDeliveriesPerSecond, r.RelayPeakCores = r.Timeline.ComputeSustainedRate(), r.Timeline.GetPeakRelayCores()
-	deliveries := float64(r.ContactDeliveries)
-	r.DeliveriesPerRelayCPUSecond = computeRatio(deliveries, r.RelayCPUSeconds)
-	r.DeliveriesPerRelayCPUSecondWithFetch = computeRatio(deliveries, r.RelayCPUSeconds+r.getAuditCPUSeconds())
-	r.DeliveriesPerSecond = computeRatio(deliveries, r.WindowSeconds)
-	r.FederationBytesPerDelivery = computeRatio(float64(r.FederationBytes), deliveries)
-	r.StoredBytesPerDelivery = computeRatio(float64(r.RelayStoredBytes), deliveries)
+	r.RelayPeakCores = r.Timeline.GetPeakRelayCores()
+	r.setRatios(reportedShare)
 	if judged := float64(r.Promises.Reach.Checked); judged > 0 {
 		r.JudgedShare = reportedShare * judged / max(judged+float64(r.Counters[check.CounterPairsNotJudged]), 1)
 	}
@@ -272,6 +272,25 @@ func (r *Report) setResults(total *check.Summary, reportedShare float64) {
 	r.MoverChatLatency, r.RecordReads = summarizeLatency(&total.MoverChat), r.Timeline.SummarizeRecordReads()
 	r.SuddenDeath = summarizeSuddenDeath(total)
 	r.Passed = r.Err() == nil
+}
+
+// setRatios scales the audited deliveries to the whole run, because Usage covers all deliveries.
+func (r *Report) setRatios(reportedShare float64) {
+	r.AuditedShare = reportedShare
+	if unread := r.Counters[check.CounterPairsNotAudited] + r.Counters[check.CounterPairsWithFailedAudit]; unread > 0 {
+		r.AuditedShare *= 1 - float64(unread)/float64(max(r.Promises.Reach.Checked+r.Counters[check.CounterPairsNotJudged], unread))
+	}
+	if r.AuditedShare == 0 {
+		return
+	}
+	deliveries := float64(r.ContactDeliveries) / r.AuditedShare
+	r.EstimatedDeliveries = int64(math.Round(deliveries))
+	r.SustainedDeliveriesPerSecond = math.Round(r.Timeline.ComputeSustainedRate() / r.AuditedShare)
+	r.DeliveriesPerRelayCPUSecond = computeRatio(deliveries, r.RelayCPUSeconds)
+	r.DeliveriesPerRelayCPUSecondWithFetch = computeRatio(deliveries, r.RelayCPUSeconds+r.getAuditCPUSeconds()/r.AuditedShare)
+	r.DeliveriesPerSecond = computeRatio(deliveries, r.WindowSeconds)
+	r.FederationBytesPerDelivery = computeRatio(float64(r.FederationBytes), deliveries)
+	r.StoredBytesPerDelivery = computeRatio(float64(r.RelayStoredBytes), deliveries)
 }
 
 // computeRatio rounds to one decimal, and returns 0 for a divisor of 0.

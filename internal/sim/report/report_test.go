@@ -251,3 +251,26 @@ func TestVerdictStartsWithTheExpiredSettleTimeout(t *testing.T) {
 	_, page := writeReport(t, makeHost(0, 2), unsettled)
 	requireInOrder(t, page, "Failed: the wait for the relays to settle ended with mail still queued", "1 of 2 hosts, starting with host 1", "violations of reach: 3")
 }
+
+func TestRatiosAreScaledFromTheAuditedShare(t *testing.T) {
+	host := makeHost(0, 2)
+	host.LostHosts, host.Usage.RelayStoredBytes = []int{1}, 8000
+	host.Check.Counters = map[string]int64{check.CounterPairsNotAudited: 900, check.CounterPairsWithFailedAudit: 100, check.CounterPairsNotJudged: 1000}
+	host.Timeline = &timeline.Timeline{IntervalSeconds: 1, ContactsReached: timeline.Series{500, 500}}
+	encoded, page := writeReport(t, host)
+	var report Report
+	if err := json.Unmarshal(encoded, &report); err != nil {
+		t.Fatal(err)
+	}
+	actual := []float64{
+		report.AuditedShare, float64(report.ContactDeliveries), float64(report.EstimatedDeliveries), report.DeliveriesPerRelayCPUSecond, report.DeliveriesPerRelayCPUSecondWithFetch,
+		report.DeliveriesPerSecond, report.SustainedDeliveriesPerSecond, report.FederationBytesPerDelivery, report.StoredBytesPerDelivery,
+	}
+	if expected := []float64{0.25, 1000, 4000, 2000, 285.7, 400, 2000, 1.3, 2}; !slices.Equal(actual, expected) {
+		t.Errorf("the figures are %v, expected %v", actual, expected)
+	}
+	requireInOrder(t, page, "mailboxes of 25.0% of the pairs", "estimate of 4,000", "Per relay CPU-second (scaled)", "stored bytes per delivery (scaled)")
+	if _, page := writeReport(t, makeHost(0, 1)); strings.Contains(page, "scaled") {
+		t.Error("the report of a complete audit has scaled figures")
+	}
+}

@@ -22,6 +22,7 @@ type Periods struct {
 // AddHistory adds the events in the history directory of one host.
 func (t *Timeline) AddHistory(directory string, periods Periods) error {
 	arrivals, firstChanges := map[[2]uint32]time.Duration{}, map[uint32]time.Duration{}
+	isUnaudited := map[uint32]bool{}
 	err := history.ReadDirectory(directory, func(event history.Event) {
 		switch event.Kind {
 		case history.UpdateFetched:
@@ -29,6 +30,8 @@ func (t *Timeline) AddHistory(directory string, periods Periods) error {
 			if earlier, found := arrivals[pair]; event.Flags&(history.Injected|history.Unreadable) == 0 && (!found || arrival < earlier) {
 				arrivals[pair] = arrival
 			}
+		case history.AuditSkipped, history.AuditFailed:
+			isUnaudited[event.User] = true
 		case history.ChangeSaved:
 			t.LastChange = max(t.LastChange, event.At)
 		case history.ChangeQueued:
@@ -44,8 +47,10 @@ func (t *Timeline) AddHistory(directory string, periods Periods) error {
 			}
 		}
 	})
-	for _, arrival := range arrivals {
-		t.ContactsReached.Add(t.FindIndex(arrival), 1)
+	for pair, arrival := range arrivals {
+		if !isUnaudited[pair[0]] { // The report scales the series by the audited share.
+			t.ContactsReached.Add(t.FindIndex(arrival), 1)
+		}
 		t.Work.LastUpdate = max(t.Work.LastUpdate, arrival)
 	}
 	for _, queuedAt := range firstChanges {
