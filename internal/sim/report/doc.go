@@ -7,7 +7,8 @@
 // report.json are versioned.
 //
 // Both reports name the date and the commit. A run first deletes the earlier report, and writes
-// one that says so if it fails or is interrupted.
+// one that says so if it fails or is interrupted. Errors name a host by its index, and never by
+// its name or IP address, so that a report can be published unedited.
 //
 // # Fields of report.json
 //

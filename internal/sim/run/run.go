@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -166,6 +167,7 @@ func ExecuteShare(ctx context.Context, settings *scenario.Scenario, options Opti
 		r.result.Errors = append(r.result.Errors, "logs and history are in "+directory)
 	}
 	if err == nil {
+		peer.RedactAddresses(ctx, r.result.Errors, options.Hosts, net.DefaultResolver.LookupHost)
 		err = report.WriteHost(options.ReportDirectory, r.result)
 	}
 	if err == nil && len(options.Hosts) > 1 {
