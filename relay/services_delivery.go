@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
@@ -31,8 +32,10 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	set.receiver = federation.NewReceiver(federation.ReceiverOptions{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Logger: logger, LookupTXT: s.options.Network.LookupTXT,
 		MaxMessageBytes: s.config.Limits.MessageBytes, Slots: set.slots, Memory: set.memory, Clock: set.expiryClock,
-		NoteRequest: set.queue.NoteRequest, Bounces: set.queue, FindDeliveries: set.mailboxes.FindDeliveries,
-		IsBlocked: set.queue.IsBlocked,
+		NoteRequest: set.queue.NoteRequest, Bounces: set.queue, IsBlocked: set.queue.IsBlocked,
+		FindDeliveries: func(ctx context.Context, queries []api.DeliveryQuery) ([][]api.DeliveryAnswer, error) {
+			return set.drains.FindDeliveries(ctx, queries) // The drains are built later, because they need the queue.
+		},
 	})
 	set.receiver.Register(set.peers.Handle)
 	set.peers.Handle(peer.KindNotice, federation.NewNoticeHandler(set.queue))

@@ -118,7 +118,7 @@ const (
 	DeliveryHandedOver DeliveryStatus = "handed_over"
 	// DeliveryWait means that a submission now would not help; DeliveryAnswer.Cause says why.
 	DeliveryWait DeliveryStatus = "wait"
-	// DeliveryRetryAfter means that a relay is too busy to answer.
+	// DeliveryRetryAfter means that a relay is too busy to answer or, for a forward ID, that the forward is delayed.
 	DeliveryRetryAfter DeliveryStatus = "retry_after"
 	// DeliveryAbsent means that neither the account's relay nor the mailbox has it.
 	DeliveryAbsent DeliveryStatus = "absent"

@@ -1,8 +1,11 @@
 package api
 
 import (
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+
+	"example.org/vostok/internal/address"
 )
 
 // DeliveryIDSize is the length of a DeliveryID in bytes.
@@ -22,6 +25,12 @@ func ParseDeliveryID(text string) (DeliveryID, error) {
 	var id DeliveryID
 	err := id.UnmarshalText([]byte(text))
 	return id, err
+}
+
+// DeriveForwardID returns the ID under which a draining address is asked about its forward of id to target.
+func (id DeliveryID) DeriveForwardID(target address.Address) DeliveryID {
+	digest := sha256.Sum256(append(append([]byte("forward "), id[:]...), target...))
+	return DeliveryID(digest[:])
 }
 
 // IsZero reports whether id stands for no ID.

@@ -91,8 +91,10 @@ type Assessment struct {
 	replaced, successors []release.Tag
 	// deviceReleaseAt is when this device sends, if no relay takes uploads.
 	deviceReleaseAt time.Time
-	// deathAt is when the next outage reaches timing.OutageThreshold, or zero.
-	deathAt time.Time
+	// restarting has the domains whose outage is shorter than restartTimeout. outageCheckAt is
+	// when the next outage reaches that or timing.OutageThreshold, or zero.
+	restarting    map[string]bool
+	outageCheckAt time.Time
 	// lacksExclusion means that a holder can still send to a blocked or deleted contact.
 	lacksExclusion bool
 	// standbyFailure is that of a relay which gets the upload as soon as it answers.
@@ -206,7 +208,7 @@ func (h holdings) describeFailure(target Target) (reason string, isRefused bool)
 // present state of a. answers are those of the current pass, in the order of ListMailboxes.
 func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timers, now time.Time) *Assessment {
 	timers = timers.withDefaults()
-	result := &Assessment{book: book, View: View{Version: e.Version}}
+	result := &Assessment{book: book, View: View{Version: e.Version}, restarting: map[string]bool{}}
 	all, domains := e.collectHoldings(&result.View, timers, now), map[string]bool{}
 	if e.HasOnlyStockRelays(a) {
 		// Without queries, a device sees only bounces, and the outages of the relays that it has left.
@@ -242,8 +244,12 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 	}
 	result.Domains, result.standbyFailure = slices.Sorted(maps.Keys(domains)), e.findStandbyFailure(a)
 	for domain, since := range all.down {
-		if deathAt := since.Add(timing.OutageThreshold + time.Second); !all.dead[domain] && now.Before(deathAt) {
-			result.deathAt = clock.Earliest(result.deathAt, deathAt)
+		timeout := timing.OutageThreshold
+		if result.restarting[domain] = !all.dead[domain] && now.Sub(since).Abs() < restartTimeout; result.restarting[domain] {
+			timeout = restartTimeout
+		}
+		if checkAt := since.Add(timeout + time.Second); !all.dead[domain] && now.Before(checkAt) {
+			result.outageCheckAt = clock.Earliest(result.outageCheckAt, checkAt)
 		}
 	}
 	result.skip = release.NewTagSet(append(skip, result.replaced...))

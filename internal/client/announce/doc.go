@@ -42,7 +42,11 @@
 //   - The holders are the first two usable relays among the current ones, newest first, and
 //     those of the burst; otherwise a draining one. A usable relay answers, reaches two record
 //     relays, and is not overdue. If a holder reaches no record relay, its replacement is a
-//     standby too.
+//     standby too. With a lease, so is every further relay that holds a version of the burst and
+//     answers, which then discards the older one.
+//   - If an update to a former address is absent at the current one, the device asks the former
+//     relay for its forward ID (package drain), and repeats nothing while that forward is delayed.
+//     It does not ask if the contact has ever hidden their list, or the user hides from that relay.
 //   - Recipients that only a sibling knows are uploaded again, with their key packets and the
 //     new payload. A new version also skips the addresses that an earlier one of its burst has
 //     replaced.
@@ -73,8 +77,8 @@
 // A device fails over when a holder is 5 minutes overdue. It checks every 3 to 15 minutes while
 // a contact is pending, and retries a failure after 5 s to 1 minute. It waits 10 minutes for a
 // contact's former relay that is down, because that relay may have stored an update which its
-// drain would repeat. A running device distrusts a receipt only after an outage of 5 minutes,
-// so a restart causes no query and no lookup.
+// drain would repeat. A running device distrusts a receipt, and looks up a contact whose update is
+// held, only after an outage of 5 minutes, so a restart causes no query and no lookup.
 //
 // After a day of failures, only the checks retry an upload. A failed write of the locator record
 // is retried within 10 minutes, or within a day once its record relay has failed for a week.

@@ -274,7 +274,7 @@ func (e *Evidence) NeedsRequests(a *Account, assessment *Assessment, timers Time
 // could not be handed to a relay, or nil.
 func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, now time.Time) {
 	timers = timers.withDefaults()
-	e.CheckedAt, e.Digest, e.NextCheck = now, assessment.digest, assessment.deathAt
+	e.CheckedAt, e.Digest, e.NextCheck = now, assessment.digest, assessment.outageCheckAt
 	previous := e.Failure
 	if e.Failure = (Failure{}); failure != nil {
 		e.Failure = previous.extend(failure, now)

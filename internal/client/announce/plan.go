@@ -290,7 +290,7 @@ func (e *Evidence) findStandbyFailure(a *Account) (failure Failure) {
 	return failure
 }
 
-// selectHolders returns the holder and then the standby, if there is one.
+// selectHolders returns the holder and then the standbys. With a lease, those include every relay that holds a version of the burst.
 func (e *Evidence) selectHolders(a *Account, answers []Answer, timers Timers, now time.Time) []Mailbox {
 	recent := a.State.ListAddressesSince(a.State.GetLatestListTime().Add(-timers.Hold))
 	var answering, usable, preferred []Answer
@@ -328,7 +328,15 @@ func (e *Evidence) selectHolders(a *Account, answers []Answer, timers Timers, no
 		holders = append(holders, answer.Mailbox)
 	}
 	if others := slices.Concat(usable, answering); len(holders) == 0 && len(others) > 0 {
-		return []Mailbox{others[0].Mailbox}
+		holders = []Mailbox{others[0].Mailbox}
+	}
+	// A relay discards an older version only for a newer one that it has itself. Otherwise it waits, and then sends it.
+	for _, answer := range answering {
+		if a.State.HasLease() && !slices.Contains(holders, answer.Mailbox) && slices.ContainsFunc(answer.Uploads, func(status api.UploadStatus) bool {
+			return len(status.Held) > 0 && (status.Version == e.Version || e.isEarlierInBurst(status, timers))
+		}) {
+			holders = append(holders, answer.Mailbox)
+		}
 	}
 	return holders
 }

@@ -19,12 +19,12 @@ import (
 // The holders are responsible for an update until a relay has confirmed it. This file then
 // follows it with ledger.Decide, until the contact's devices have fetched it.
 
-// restartTimeout is how long a running device keeps a receipt while its relay is down, so that a
-// restart causes neither a query nor a lookup.
+// restartTimeout is how long a running device relies on a receipt or a holder while the contact's relay is down, so that a
+// restart or an overload causes neither a query nor a lookup.
 const restartTimeout = 5 * time.Minute
 
-// transitQueryCount queries take 4 seconds, and the next follows 8 seconds later. A forward has passed its slot by then.
-const transitQueryCount = 2
+// transitQueryCount queries take a minute, and the next follows a minute later. By then a forward has arrived, or its relay answers that it is delayed.
+const transitQueryCount = 5
 
 // maxGuessedQuestions is the size of a request up to which it asks for the IDs of unknown tags.
 const maxGuessedQuestions = 1024
@@ -325,9 +325,14 @@ func (s *Assessment) addDecision(state *account.State, contact *taggedContact, d
 	}
 }
 
-// AwaitForwards follows Record on a running device. It removes from Unreached the contacts whose update a drain may be
-// forwarding. The next query shows that, and a watch of their locators would last as long as the device's connection.
-func (e *Evidence) AwaitForwards(assessment *Assessment) {
+// PostponeLookups follows Record on a running device. It removes from Unreached the contacts whose update a drain may be forwarding,
+// or is held for a relay that may be restarting. The next check shows that, and a watch of their locators would last as long as the device's connection.
+func (e *Evidence) PostponeLookups(assessment *Assessment) {
+	for _, contact := range assessment.pending {
+		if contact.isHeld && slices.ContainsFunc(contact.targets, func(target Target) bool { return assessment.restarting[target.Address.Domain()] }) {
+			delete(e.Unreached, contact.Fingerprint)
+		}
+	}
 	for _, contact := range assessment.book.eligible {
 		if decision := &contact.decision; contact.isTracked && decision.Reason == "" && len(decision.SendTo) == 0 &&
 			!decision.AbsentSince.IsZero() && decision.Query.Count <= transitQueryCount {

@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/timing"
@@ -162,18 +163,46 @@ func TestFormerAddressOnAHiddenRelayIsNotWatched(t *testing.T) {
 	}
 }
 
-func TestUpdateThatADrainMayForwardIsUnreachedOnlyAfterSomeSeconds(t *testing.T) {
+func TestUpdateThatADrainMayForwardIsUnreachedOnlyOnceItsRelayCanReportADelay(t *testing.T) {
 	m := newTrackedMove(t, 1)
 	contact, start := &m.contacts[0], m.input.Now
 	contact.FormerAddresses, contact.Addresses = contact.Addresses, []address.Address{"moved@new.test"}
 	m.input.Domains["new.test"] = ledger.Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 1}}}
-	for ; len(m.evidence.Unreached) == 0 && m.input.Now.Sub(start) < time.Minute; m.input.Now = m.input.Now.Add(time.Second) {
+	for ; len(m.evidence.Unreached) == 0 && m.input.Now.Sub(start) < time.Hour; m.input.Now = m.input.Now.Add(time.Second) {
 		_, questions, _ := m.runPass(t, nil)
 		assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
 		m.evidence.Record(m.account, assessment, m.input.Now)
-		m.evidence.AwaitForwards(assessment)
+		m.evidence.PostponeLookups(assessment)
 	}
-	if delay := m.input.Now.Sub(start); delay < 10*time.Second || delay > 20*time.Second {
-		t.Errorf("the contact is unreached after %v, expected 10 to 20 s", delay)
+	if delay := m.input.Now.Sub(start); delay < 2*time.Minute || delay > 130*time.Second {
+		t.Errorf("the contact is unreached after %v, expected 120 to 130 s", delay)
+	}
+}
+
+func TestFormerRelayIsAskedAboutItsForwardUnlessSomebodyHides(t *testing.T) {
+	salted, err := certtest.NewUser(t, "user@old.test").Identity.Certify(cert.RelayList{Addresses: []address.Address{"user@other.test"}, Version: certtest.InitialVersion}, cert.Notations{Salt: 1})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]struct {
+		edit          func(*trackedMove)
+		questionCount int
+	}{
+		"no hidden move": {func(*trackedMove) {}, 1},
+		"user hides":     {func(m *trackedMove) { m.account.State.Changes[1].Unforwarded = true }, 0},
+		"contact hides":  {func(m *trackedMove) { m.contacts[0].Certificate = salted.Bytes() }, 0},
+	} {
+		m := newTrackedMove(t, 1)
+		contact := &m.contacts[0]
+		contact.Addresses, contact.FormerAddresses = []address.Address{"user@other.test"}, []address.Address{"user@old.test"}
+		m.evidence.Delivered = release.TagSet{failoverTagger.ComputeTag(contact.Fingerprint, "user@old.test")}
+		m.input.Domains["old.test"], m.input.Domains["other.test"] = m.input.Domains["relay0.test"], m.input.Domains["relay0.test"]
+		test.edit(m)
+		assessment, questions, _ := m.runPass(t, nil)
+		for status, expectedCount := range map[api.DeliveryStatus]int{api.DeliveryAbsent: test.questionCount, api.DeliveryStored: 0} {
+			if asked, _ := m.evidence.ListForwardQuestions(m.account, assessment, account.DeliveryKey{}, m.input.Domains, m.answerAll(questions, status)); len(asked) != expectedCount {
+				t.Errorf("%s: the answer %s is followed by %v, expected %d questions", name, status, asked, expectedCount)
+			}
+		}
 	}
 }

@@ -296,11 +296,12 @@ func (d *decider) computeDigest() uint32 {
 	return crc32.ChecksumIEEE(text) | 1
 }
 
+// computeQueryTime applies the backoff to a busy relay too, so that its load falls while it stays busy.
 func (d *decider) computeQueryTime() time.Time {
 	if d.Query.Count == 0 {
 		return d.computeDueTime(d.Query.At, FirstQueryDelay)
 	}
-	return d.computeDueTime(d.Query.At, cmp.Or(d.Query.RetryAfter, Lookup{Count: d.Query.Count}.computeInterval()))
+	return d.computeDueTime(d.Query.At, max(d.Query.RetryAfter, Lookup{Count: d.Query.Count}.computeInterval()))
 }
 
 // scheduleQuery asks at once after a change of the facts, and otherwise with the backoff of lookups. While no
@@ -315,7 +316,7 @@ func (d *decider) scheduleQuery() {
 	switch {
 	case !d.hasReachableAddress() && !slices.ContainsFunc(d.input.Addresses, d.isUntried) &&
 		(d.isListed(d.Receipt.Address) || d.Query.Count > 0 && !d.Query.At.IsZero()):
-	case d.input.IsForced && d.Query.RetryAfter == 0 || !d.waitUntil(d.computeQueryTime()):
+	case d.input.IsForced && !d.computeDueTime(d.Query.At, d.Query.RetryAfter).After(d.input.Now) || !d.waitUntil(d.computeQueryTime()):
 		d.NeedsQuery = true
 	case !d.AbsentSince.IsZero() && d.computeForwardEnd().After(d.Query.At):
 		d.NeedsQuery = !d.waitUntil(d.computeForwardEnd())

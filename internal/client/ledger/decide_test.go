@@ -404,3 +404,15 @@ func TestRefusalIsRetriedAtDoublingIntervalsForAbout30Days(t *testing.T) {
 		t.Errorf("the state is %q after retries for %v, expected refused after about 30 days", s.State, total)
 	}
 }
+
+func TestQueriesToABusyRelayBackOff(t *testing.T) {
+	s, queryCount := newScenario(t), 0
+	s.submitDelivery()
+	for start := s.input.Now; s.input.Now.Sub(start) < 30*time.Minute; s.input.Now = s.ReviewAt {
+		s.applyAnswers(Answer{Via: first, DeliveryAnswer: api.DeliveryAnswer{Status: api.DeliveryRetryAfter, RetryAfter: api.Duration(5 * time.Second)}})
+		queryCount++
+	}
+	if queryCount > 10 {
+		t.Errorf("%d queries in 30 minutes, expected at most 10", queryCount)
+	}
+}

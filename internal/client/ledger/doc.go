@@ -65,10 +65,12 @@
 //  6. The domain of a new address has been down for 10 minutes, and no other copy can be left:
 //     resend chat, so that the sender's relay queues it.
 //  7. Any other answer: look the contact up, and ask again at the intervals of package locate,
-//     without end. While all listed domains are down, their lineages are enough.
+//     without end. While all listed domains are down, their lineages are enough. After
+//     "retry_after", ask no sooner than it says, and look nobody up.
 //
 // A resend goes at once, unless a copy at a former address may still be forwarded. Then the
-// device looks the contact up, and the delivery must be absent for 10 to 13 minutes. Further
+// device looks the contact up, and the delivery must be absent for 10 to 13 minutes. For an
+// update, "retry_after" from the former relay restarts that wait (package announce). Further
 // resends to one address follow at doubling intervals of up to a day, starting at 5 seconds
 // after a loss and at 5 minutes after a refusal, 38 times at most.
 //

@@ -3,7 +3,7 @@
 //
 // A contact is looked up while a delivery fails at all their addresses, or has been queued for
 // 10 seconds. On a running device, an update that a drain may be forwarding counts as failing
-// from its third query on. All contacts are looked up once after the profile's restore, and
+// after 2 minutes, and a held one after an outage of 5. All contacts are looked up once after the profile's restore, and
 // after a relay's notice of a damaged message. A relay that the user has left without
 // forwarding is asked only if no other record relay of the contact answers.
 //

@@ -303,7 +303,7 @@ func (p *pass) save(ctx context.Context) error {
 			p.writtenCopies = nil
 		}
 		if p.evidence.Record(a, p.assessment, now); !p.IsForced {
-			p.evidence.AwaitForwards(p.assessment)
+			p.evidence.PostponeLookups(p.assessment)
 		}
 		if len(p.evidence.Unreached) > 0 {
 			tx.Notify(store.TopicLookup) // One of them may be new, or have a new certificate.

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/ledger"
@@ -72,26 +74,57 @@ func buildQuery(domains []string, questions []announce.Question) query.Request {
 	return request
 }
 
-// askQuestions also reads the states of the domains, and applies both.
+// askQuestions also reads the states of the domains, and applies both. It asks no address to which a forward is known to be delayed.
 func (p *pass) askQuestions(ctx context.Context, questions []announce.Question) error {
+	answers, hasQuestions := answerSet{}, len(questions) > 0
+	if hasQuestions {
+		if err := p.addDelayedForwards(ctx, answers, nil); err != nil {
+			return err
+		}
+		questions = slices.DeleteFunc(questions, func(question announce.Question) bool { return len(answers[question.Contact][question.Address]) > 0 })
+	}
 	result, err := query.Ask(ctx, p.Profile, buildQuery(p.assessment.Domains, questions))
 	if err != nil {
 		return err
 	}
 	maps.Copy(p.input.Domains, result.Domains)
-	answers := map[cert.Fingerprint]ledger.Answers{}
 	for index, question := range questions {
-		if answers[question.Contact] == nil {
-			answers[question.Contact] = ledger.Answers{}
-		}
 		// The updates do not pass through a stock relay, so its silence says nothing about them.
-		known := slices.DeleteFunc(result.Answers[index], func(answer ledger.Answer) bool { return answer.IsStock })
-		answers[question.Contact][question.Address] = append(answers[question.Contact][question.Address], known...)
+		answers.add(question.Contact, question.Address, slices.DeleteFunc(result.Answers[index], func(answer ledger.Answer) bool { return answer.IsStock }))
+	}
+	if err := p.addDelayedForwards(ctx, answers, answers); err != nil {
+		return err
 	}
 	p.assessAnswers(answers)
-	if len(questions) > 0 && p.input.IsForced {
+	if hasQuestions && p.input.IsForced {
 		p.input.IsForced = false
 		p.assess()
+	}
+	return nil
+}
+
+type answerSet map[cert.Fingerprint]ledger.Answers
+
+func (s answerSet) add(contact cert.Fingerprint, listed address.Address, added []ledger.Answer) {
+	if s[contact] == nil {
+		s[contact] = ledger.Answers{}
+	}
+	s[contact][listed] = append(s[contact][listed], added...)
+}
+
+// addDelayedForwards adds the answers of the former relays that are still forwarding, or are busy, under the
+// contacts' current addresses. known is the argument of announce.Evidence.ListForwardQuestions.
+func (p *pass) addDelayedForwards(ctx context.Context, answers, known answerSet) error {
+	questions, targets := p.evidence.ListForwardQuestions(p.account, p.assessment, account.NewDeliveryKey(p.Identity), p.input.Domains, known)
+	if len(questions) == 0 {
+		return nil
+	}
+	result, err := query.Ask(ctx, p.Profile, buildQuery(nil, questions))
+	if err != nil {
+		return err
+	}
+	for index, question := range questions {
+		answers.add(question.Contact, targets[index], slices.DeleteFunc(result.Answers[index], func(answer ledger.Answer) bool { return answer.Status != api.DeliveryRetryAfter }))
 	}
 	return nil
 }

@@ -31,7 +31,8 @@
 //  4. stored: the mailbox has the message, or it was fetched this week. position is the
 //     receipt.
 //  5. fetched: all of the recipient's devices had it before this week.
-//  6. retry_after: the destination is busy, or has not answered in time.
+//  6. retry_after: the destination is busy, has not answered in time, or has yet to forward
+//     the update that a forward ID names (package drain).
 //  7. handed_over: a server has accepted it without a link, and the address is not flagged or
 //     the domain is unlinked.
 //  8. wait, with no_mailbox, mailbox_full or disk_full: the mailbox is missing or retired, or

@@ -17,6 +17,8 @@
 //   - A forward keeps its delivery ID, so its sender finds it at the new address. It loses the
 //     ID if a change has hidden the list, and if Delta Chat would ignore it as an update with
 //     another From.
+//   - A query for the forward ID of a slice, a hash of its ID and a target, gets "retry_after" while
+//     the slice is in that target's backlog, or the updates for its relay are a minute behind.
 //   - An unreadable message delays no other, and is forwarded when it returns. A damaged one is
 //     reported as refused, or skipped if it is a slice.
 //   - A target that is added later gets all stored mail too: after two such changes, at most

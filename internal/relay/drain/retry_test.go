@@ -44,6 +44,7 @@ type scriptedDrain struct {
 	mutex         sync.Mutex
 	forwards      []*queuedForward
 	limitedTarget address.Address
+	laggingDomain string
 	lostSequence  uint64
 }
 
@@ -71,8 +72,9 @@ func (d *scriptedDrain) HandleResults(kind queue.Kind, handler queue.ResultHandl
 	d.handlers[kind] = handler
 }
 
-func (d *scriptedDrain) GetDestination(string) queue.Destination {
-	return queue.Destination{IsConnected: true}
+func (d *scriptedDrain) GetDestination(domain string) (state queue.Destination) {
+	d.runLocked(func() { state = queue.Destination{IsConnected: true, HasBacklog: domain == d.laggingDomain} })
+	return state
 }
 
 func (d *scriptedDrain) SetBanned(*store.Tx, address.Address, bool) {}

@@ -45,6 +45,9 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 	var querying []*task
 	for index, t := range tasks {
 		t.isOpen, t.hasLongOutage, tasks[index] = destinations.isOpen, destinations.hasLongOutage, nil
+		if now := s.clock.Now(); t.needsRound && !t.outcome.maySend && !t.upload.hasReady(t.isOpen, now) {
+			t.notePause(now) // An outage has begun during the round, and no further one runs until it ends.
+		}
 		if t.err == nil && !t.isDirty && !t.outcome.maySend && !t.outcome.isReported && !t.hasLearned && !t.hasNewWaits {
 			if t.next = t.computeWait(s.clock.Now()); !t.next.isFinished() {
 				s.finishTask(ctx, t)

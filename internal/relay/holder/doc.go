@@ -6,7 +6,8 @@
 // are due together form a batch, which shares its record requests and its commits.
 // The rows in rows.go are on-disk format.
 //
-// A device uploads its updates to one of its relays, the holder, and to a second, the standby.
+// A device uploads its updates to one of its relays, the holder, and to a second, the standby. Any
+// further relay that holds an older version of the burst becomes a standby too.
 // Twelve minutes after the first change of a burst, a holder takes a lease on two of the
 // account's three record relays, sends, and reports whom it has reached. Nothing is amended: a
 // further change, a late contact, a contact's new address and a failover are each one more

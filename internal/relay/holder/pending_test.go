@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 )
@@ -19,7 +21,7 @@ func TestPendingNamesTheDomainsOfTheRemainingRecipients(t *testing.T) {
 			upload.Groups[0].Recipients[index].Address = recipient
 		}
 		_, err := f.holder.Put(t.Context(), formatOwner(0), upload)
-		f.requireNoError(err)
+		require.NoError(f.t, err)
 		for ; f.countDeliveries() == 0; time.Sleep(10 * time.Millisecond) {
 			if stats, pending := f.holder.GetStats(), f.holder.GetPending(); stats.Held+pending.ActiveCount != 1 {
 				t.Fatalf("before its delivery, the upload is neither held nor active: %+v, %+v", stats, pending)

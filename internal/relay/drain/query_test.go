@@ -1,0 +1,46 @@
+package drain_test
+
+import (
+	"testing"
+
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+)
+
+func TestOnlyTheForwardIDOfADelayedSliceIsToBeRetried(t *testing.T) {
+	updateID := api.DeliveryID{2}
+	for name, test := range map[string]struct {
+		laggingDomain string
+		stripsIDs     bool
+		expected      api.DeliveryStatus
+	}{
+		"no backlog":               {"", false, api.DeliveryAbsent},
+		"backlog":                  {firstTarget.Domain(), false, api.DeliveryRetryAfter},
+		"backlog of a hidden move": {firstTarget.Domain(), true, api.DeliveryAbsent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScriptedDrain(t, func(d *scriptedDrain) {
+				_, err := d.drains.Start(d.t.Context(), drainedAddress, api.DrainRequest{ForwardTo: []address.Address{firstTarget, secondTarget}, StripsIDs: test.stripsIDs})
+				if err != nil {
+					d.t.Fatal(err)
+				}
+				d.settleForwards(nil)
+				update := newSlices("update", drainedAddress, 1)
+				update.DeliveryIDs = []api.DeliveryID{updateID}
+				d.Deliver(update)
+				d.runLocked(func() { d.laggingDomain = test.laggingDomain })
+
+				ids := []api.DeliveryID{updateID.DeriveForwardID(firstTarget), updateID.DeriveForwardID(secondTarget), api.DeliveryID{3}.DeriveForwardID(firstTarget), updateID}
+				answers, err := d.drains.FindDeliveries(d.t.Context(), []api.DeliveryQuery{{Address: drainedAddress, IDs: ids}})
+				if err != nil {
+					d.t.Fatal(err)
+				}
+				for index, expected := range []api.DeliveryStatus{test.expected, api.DeliveryAbsent, api.DeliveryAbsent, api.DeliveryStored} {
+					if status := answers[0][index].Status; status != expected {
+						d.t.Errorf("ID %d is %s, expected %s", index, status, expected)
+					}
+				}
+			})
+		})
+	}
+}
