@@ -173,7 +173,7 @@ func TestNodesShareARenewedCertificateAfterSIGHUP(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(nodes[2].directory, "tls.crt"), certificatePEM, 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(nodes[2].directory, "tls.key"), keyPEM, 0o600))
-	require.NoError(t, nodes[2].process.Process.Signal(syscall.SIGHUP))
+	require.NoError(t, nodes[2].process.Signal(syscall.SIGHUP))
 	waitForProblem("")
 	for _, member := range nodes {
 		n.stop(member, syscall.SIGTERM)

@@ -80,9 +80,9 @@ func TestNothingIsLostOrRepeatedUnderFaults(t *testing.T) {
 			n.start(n.machines[index])
 		},
 		"pause": func(n *testNetwork, load *workload, index int) {
-			require.NoError(n.t, n.machines[index].process.Process.Signal(syscall.SIGSTOP))
+			require.NoError(n.t, n.machines[index].process.Signal(syscall.SIGSTOP))
 			load.waitForProgress()
-			require.NoError(n.t, n.machines[index].process.Process.Signal(syscall.SIGCONT))
+			require.NoError(n.t, n.machines[index].process.Signal(syscall.SIGCONT))
 		},
 		"empty disk": func(n *testNetwork, _ *workload, index int) {
 			n.stop(n.machines[index], syscall.SIGKILL)

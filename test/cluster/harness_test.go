@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -9,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/testbinary"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/relay"
@@ -58,7 +59,7 @@ type machine struct {
 	host, directory, executable string
 	// wrapper precedes the command line, for instance to pin it to cores.
 	wrapper []string
-	process *exec.Cmd // nil while stopped
+	process *localnet.RelayProcess // nil while stopped
 }
 
 func (m *machine) formatAddress(port int) string { return net.JoinHostPort(m.host, strconv.Itoa(port)) }
@@ -143,23 +144,18 @@ func (n *testNetwork) runCommand(member *machine, arguments ...string) {
 
 // spawn starts a process with additional NAME=value entries, and does not wait for it.
 func (n *testNetwork) spawn(member *machine, environment ...string) {
-	output, err := os.OpenFile(member.directory+".log", os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	var err error
+	member.process, err = localnet.RelayCommand{
+		Executable: member.executable, Directory: member.directory, NetworkFile: n.networkFile, LogFile: member.directory + ".log",
+		Wrapper: member.wrapper, Environment: environment,
+	}.Start()
 	require.NoError(n.t, err)
-	commandLine := slices.Concat(member.wrapper, []string{member.executable, "relay", "run", "--dir", member.directory, "--network", n.networkFile})
-	member.process = exec.Command(commandLine[0], commandLine[1:]...)
-	member.process.Env = append(os.Environ(), environment...)
-	member.process.Stdout, member.process.Stderr = output, output
-	require.NoError(n.t, member.process.Start())
-	require.NoError(n.t, output.Close())
 }
 
 func (n *testNetwork) start(members ...*machine) {
 	for _, member := range members {
 		n.spawn(member)
-		waitUntil(n.t, func() error {
-			_, err := relay.GetStatus(n.t.Context(), member.directory)
-			return err
-		})
+		require.NoError(n.t, member.process.WaitUntilServing(n.t.Context()))
 	}
 }
 
@@ -167,7 +163,10 @@ func (n *testNetwork) stop(member *machine, signal syscall.Signal) {
 	if member.process == nil {
 		return
 	}
-	require.NoError(n.t, member.process.Process.Signal(signal))
+	// A process that has reached a crash point has exited already.
+	if err := member.process.Signal(signal); !errors.Is(err, os.ErrProcessDone) {
+		require.NoError(n.t, err)
+	}
 	if err := member.process.Wait(); err != nil && signal == syscall.SIGTERM {
 		n.t.Errorf("%s did not stop cleanly: %v", member.host, err)
 	}

@@ -3,7 +3,8 @@
 //
 // [Create] writes the configuration and [Network.Start] starts the processes,
 // which end with the calling process. [Up] and [Down] manage a network that
-// outlives it. CPU time and memory come from the operating system, and
+// outlives it. [RelayCommand] starts a single relay.
+// CPU time and memory come from the operating system, and
 // federation bytes from TCP proxies between the relays; measuring needs Linux.
 //
 // A network directory holds network.json for clients, ca.pem, and one directory

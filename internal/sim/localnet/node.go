@@ -1,13 +1,11 @@
 package localnet
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -16,7 +14,6 @@ import (
 
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/cpulimit"
-	"example.org/vostok/relay"
 )
 
 const (
@@ -48,12 +45,10 @@ type Node struct {
 	process        atomic.Pointer[process] // the latest one; nil before the first start
 }
 
-// process is one run of a relay.
+// process is a RelayProcess of a Node, with its measurements.
 type process struct {
-	command  *exec.Cmd
+	*RelayProcess
 	previous *process
-	// exited closes once command.ProcessState is set.
-	exited chan struct{}
 	// isStopping is true if this package ends the process.
 	isStopping      atomic.Bool
 	peakMemoryBytes atomic.Int64
@@ -61,15 +56,6 @@ type process struct {
 	operations atomic.Pointer[map[string]uint64]
 	// cpuProfileTarget is set while the process is profiled.
 	cpuProfileTarget atomic.Pointer[cpuProfileTarget]
-}
-
-func (p *process) hasExited() bool {
-	select {
-	case <-p.exited:
-		return true
-	default:
-		return false
-	}
 }
 
 // Name returns the domain, with a suffix for nodes 2 and 3 of a replicated relay.
@@ -95,7 +81,7 @@ func (n *Node) Start(ctx context.Context, environment ...string) error {
 }
 
 // Signal sends a signal, such as SIGSTOP, to the process.
-func (n *Node) Signal(signal os.Signal) error { return n.process.Load().command.Process.Signal(signal) }
+func (n *Node) Signal(signal os.Signal) error { return n.process.Load().Signal(signal) }
 
 // Exited returns a channel that closes when the current process has exited.
 func (n *Node) Exited() <-chan struct{} { return n.process.Load().exited }
@@ -114,7 +100,7 @@ func (n *Node) Kill() error {
 	latest.signal(os.Kill)
 	<-latest.exited
 	if status, ok := latest.command.ProcessState.Sys().(syscall.WaitStatus); ok && status.Signal() != syscall.SIGKILL {
-		return fmt.Errorf("relay %s: %w", n.name, n.describeExit(latest))
+		return fmt.Errorf("relay %s: %w", n.name, latest.describeExit())
 	}
 	return nil
 }
@@ -127,31 +113,25 @@ func (n *Network) startNode(ctx context.Context, current *Node, environment []st
 	if isDetached {
 		networkFile = n.NetworkFile()
 	}
-	log, err := os.OpenFile(filepath.Join(current.directory, LogFileName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	running, err := RelayCommand{
+		Executable: n.options.Executable, Directory: current.directory, NetworkFile: networkFile, LogFile: filepath.Join(current.directory, LogFileName),
+		Environment: slices.Concat(n.options.Environment, current.environment, environment), isSimulated: !isDetached, isDetached: isDetached,
+	}.Start()
 	if err != nil {
 		return err
 	}
-	defer log.Close() //nolint:errcheck // Only the child writes to it.
-	command := exec.Command(n.options.Executable, "relay", "run", "--dir", current.directory, "--network", networkFile)
-	if !isDetached {
-		command.Args = append(command.Args, "--simulated")
-	}
-	command.Env = slices.Concat(os.Environ(), n.options.Environment, current.environment, environment)
-	command.Stdout, command.Stderr = log, log
-	command.SysProcAttr = makeProcessAttributes(isDetached)
-	if err := command.Start(); err != nil {
-		return err
-	}
-	started := &process{command: command, previous: current.process.Load(), exited: make(chan struct{})}
+	started := &process{RelayProcess: running, previous: current.process.Load()}
 	current.process.Store(started)
-	current.pid.Store(int64(command.Process.Pid))
-	go func() {
-		_ = command.Wait() // ProcessState holds the result.
-		close(started.exited)
-	}()
-	// A relay that started on fewer cores would not use more after LimitCores(0).
-	if err := current.waitUntilServing(ctx, started); err != nil || n.coreLimit.Load() == 0 {
+	current.pid.Store(int64(running.command.Process.Pid))
+	if err := running.WaitUntilServing(ctx); err != nil {
+		if running.hasExited() {
+			started.isStopping.Store(true) // The failure is reported here, not again by Stop.
+		}
 		return err
+	}
+	// A relay that started on fewer cores would not use more after LimitCores(0).
+	if n.coreLimit.Load() == 0 {
+		return nil
 	}
 	return current.applyCoreLimit()
 }
@@ -182,37 +162,10 @@ func (n *Node) applyCoreLimit() error {
 	return cpulimit.RestrictCores(latest.command.Process.Pid, int(n.network.coreLimit.Load()), group)
 }
 
-func (n *Node) waitUntilServing(ctx context.Context, started *process) error {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	for {
-		_, err := relay.GetStatus(ctx, n.directory)
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-started.exited:
-			started.isStopping.Store(true) // The failure is reported here, not again by Stop.
-			return n.describeExit(started)
-		case <-ctx.Done():
-			return fmt.Errorf("wait for the start: %w (last attempt: %w)", ctx.Err(), err)
-		case <-time.After(startPollInterval):
-		}
-	}
-}
-
-func (n *Node) describeExit(exited *process) error {
-	log, _ := os.ReadFile(filepath.Join(n.directory, LogFileName)) // The exit is the error to report.
-	if index := max(bytes.LastIndex(log, []byte("panic: ")), bytes.LastIndex(log, []byte("fatal error: "))); index >= 0 {
-		log = log[index:min(len(log), index+logExcerptLength)]
-	}
-	return fmt.Errorf("process ended with %v; from its log:\n%s", exited.command.ProcessState, bytes.TrimSpace(log[max(0, len(log)-logExcerptLength):]))
-}
-
 // findFailure returns an error if the latest process exited by itself.
 func (n *Node) findFailure() error {
 	if latest := n.process.Load(); latest != nil && latest.hasExited() && !latest.isStopping.Load() {
-		return n.describeExit(latest)
+		return latest.describeExit()
 	}
 	return nil
 }
@@ -221,7 +174,7 @@ func (n *Node) findFailure() error {
 func (p *process) signal(signal os.Signal) {
 	p.isStopping.Store(true)
 	p.samplePeakMemory()
-	_ = p.command.Process.Signal(signal) // It fails only if the process has exited.
+	_ = p.Signal(signal) // It fails only if the process has exited.
 }
 
 func (n *Node) stop(ctx context.Context) error {
