@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/website"
@@ -171,7 +172,7 @@ func (s Status) computeVerdict(now time.Time) (verdict Verdict) {
 	var notes []string
 	if census.DormantUsers > 0 {
 		notes = append(notes, fmt.Sprintf("Users who have not connected for %s, and lose their address when the relay stops: %d.",
-			website.FormatDuration(mailbox.DormancyThreshold), census.DormantUsers))
+			clock.FormatDuration(mailbox.DormancyThreshold), census.DormantUsers))
 	}
 	if abandonedCount > 0 {
 		notes = append(notes, fmt.Sprintf("Unfetched messages in abandoned mailboxes, which only a minimal relay keeps available: %d.", abandonedCount))

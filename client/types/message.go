@@ -125,6 +125,9 @@ type Message struct {
 	Quote       string `json:"quote,omitempty"`
 	IsForwarded bool   `json:"forwarded,omitempty"`
 	IsEdited    bool   `json:"edited,omitempty"`
+	// IsNotice means that a program wrote Text: it reports a change of the timer or of the group, or is from
+	// a relay's postmaster. A bot should not answer it. The sender can set or omit it at will.
+	IsNotice bool `json:"notice,omitempty"`
 	// IsFromNonMember means that the sender was not in the group when the message arrived:
 	// they were removed, or their addition had not arrived yet.
 	IsFromNonMember bool `json:"from_non_member,omitempty"`

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/tui"
 )
 
@@ -91,7 +92,7 @@ func newTimerCommand(app *application) *cobra.Command {
 				if duration == 0 {
 					fmt.Fprintln(w, "Messages do not disappear.")
 				} else {
-					fmt.Fprintf(w, "New messages disappear after %v.\n", duration)
+					fmt.Fprintf(w, "New messages disappear after %s.\n", clock.FormatDuration(duration))
 				}
 			})
 		}),

@@ -137,7 +137,8 @@ func (app *application) formatPage(printer messagePrinter, page client.MessageQu
 // one-to-one message without files, it avoids reflection.
 func writeMessageJSON(output *bytes.Buffer, message *client.Message) error {
 	isCommon := message.Group == "" && message.Failure == "" && message.DeliveryReason == "" && message.From != "" && len(message.Attachments) == 0 &&
-		message.ExpiresAt.IsZero() && message.Quote == "" && !message.IsForwarded && !message.IsEdited && !message.IsFromNonMember && len(message.Reactions) == 0
+		message.ExpiresAt.IsZero() && message.Quote == "" && !message.IsForwarded && !message.IsEdited &&
+		!message.IsNotice && !message.IsFromNonMember && len(message.Reactions) == 0
 	if !isCommon || !hasJSONYear(message.SentAt) || !hasJSONYear(message.StoredAt) {
 		return writeJSONValue(output, message)
 	}

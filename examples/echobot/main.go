@@ -78,7 +78,7 @@ func answerMessages(ctx context.Context, bot *client.Client, newMessages <-chan 
 			return err
 		}
 		for _, question := range questions {
-			if lastID = question.ID; question.Group != "" || strings.TrimSpace(question.Text) == "" || len(question.Text) > client.MaxTextSize {
+			if lastID = question.ID; question.Group != "" || question.IsNotice || strings.TrimSpace(question.Text) == "" || len(question.Text) > client.MaxTextSize {
 				continue
 			}
 			_, err := bot.QueueDraft(ctx, client.Draft{Contact: question.Contact, Text: question.Text, IdempotencyKey: question.MessageID})

@@ -78,7 +78,7 @@ def main() -> None:
     while True:
         entries = vostok.call("wait_for_events")
         for event in (entry["event"] for entry in entries):
-            if event["type"] == "message_stored" and "group" not in event["message"]:
+            if event["type"] == "message_stored" and not event["message"].keys() & {"group", "notice"}:
                 answer_message(vostok, event["message"])
         vostok.call("acknowledge_events", last_id=entries[-1]["id"])
 

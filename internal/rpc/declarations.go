@@ -708,6 +708,9 @@ var declarations = map[string]declaration{
 	"Message.IsFromNonMember": {
 		comment: "IsFromNonMember means that the sender was not in the group when the message arrived: they were removed, or their addition had not arrived yet.",
 	},
+	"Message.IsNotice": {
+		comment: "IsNotice means that a program wrote Text: it reports a change of the timer or of the group, or is from a relay's postmaster. A bot should not answer it. The sender can set or omit it at will.",
+	},
 	"Message.MessageID": {
 		comment: "MessageID is chosen by the sender, and is the same on every device.",
 	},

@@ -122,7 +122,7 @@ func TestCommandsActOnTheSelectedChat(t *testing.T) {
 	for _, step := range [][2]string{
 		{"tpyo", "#1 "}, {"/file notes.txt", "/save 2"}, {"/save 2 downloads", "Saved downloads/notes.txt"},
 		{"/edit 1 typo", "[edited]"}, {"/react 1 +", "reactions: + you"}, {"/search NOTES", `messages with "NOTES"`},
-		{"/search", "typo"}, {"/delete 1", "Deleted for everyone"}, {"/timer 7d", "disappear after 168h"},
+		{"/search", "typo"}, {"/delete 1", "Deleted for everyone"}, {"/timer 7d", "disappear after 7 days"},
 		{"/find carol", "> Carol"}, {"/save 2", "this chat has no message 2"},
 		{"\x15/delete-contact", "type /delete-contact Carol"}, {" carol", "> Bob"},
 	} {

@@ -37,6 +37,13 @@ func runCommand(t *testing.T, environment []string, arguments ...string) ([]byte
 	return runProgram(t, executable, environment, arguments...)
 }
 
+// addBinaryToPath returns an environment entry with which the command vostok is the binary.
+func addBinaryToPath(t *testing.T) string {
+	directory := t.TempDir()
+	require.NoError(t, os.Symlink(executable, filepath.Join(directory, "vostok")))
+	return "PATH=" + directory + ":" + os.Getenv("PATH")
+}
+
 // runProgram is runCommand for the binary at path.
 func runProgram(t *testing.T, path string, environment []string, arguments ...string) ([]byte, error) {
 	command := exec.CommandContext(t.Context(), path, arguments...)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -22,10 +21,8 @@ import (
 // startPythonBot returns the bot's invite link, and a function that kills the bot and its server.
 func startPythonBot(t *testing.T, bot *profile) (inviteLink string, kill func()) {
 	t.Helper()
-	binaryDirectory := t.TempDir()
-	require.NoError(t, os.Symlink(executable, filepath.Join(binaryDirectory, "vostok")))
 	command := exec.Command("python3", append([]string{"../../examples/python/echobot.py"}, bot.buildArguments()...)...)
-	command.Env = append(os.Environ(), "PATH="+binaryDirectory+":"+os.Getenv("PATH"))
+	command.Env = append(os.Environ(), addBinaryToPath(t))
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
@@ -83,6 +80,8 @@ func TestPythonBotAnswersOnceAcrossAMoveAndKills(t *testing.T) {
 	// A message without text gets no answer, and does not stop the bot.
 	_, err = user.SendDraft(t.Context(), client.Draft{Contact: invitation.Contact, File: &client.File{Name: "empty"}})
 	require.NoError(t, err)
+	// Neither does a notice.
+	require.NoError(t, user.SetTimer(t.Context(), client.Chat{Contact: invitation.Contact}, 0))
 	sendText("--file=before\nthe move \u2028 \U0001F680")
 	waitForAnswers()
 	bot.query(new(any), "move", relays.Domain(2))

@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"example.org/vostok/client/types"
+	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/notice"
 )
 
 // ErrMessageNotFound means that no message has the given ID.
@@ -31,6 +33,7 @@ func NewMessage(row store.Message) types.Message {
 		Quote:           row.Details.Quote,
 		IsForwarded:     row.Details.IsForwarded,
 		IsEdited:        !row.Details.EditedAt.IsZero(),
+		IsNotice:        isNotice(row),
 		IsFromNonMember: row.Details.IsFromNonMember,
 		Reactions:       reactions,
 		ID:              row.ID,
@@ -46,6 +49,11 @@ func NewMessage(row store.Message) types.Message {
 		SentAt:          row.SentAt,
 		StoredAt:        row.StoredAt,
 	}
+}
+
+func isNotice(row store.Message) bool {
+	return isTimerChange(row) || row.Details.IsGroupChange || group.IsChange(row.Details.Headers) ||
+		!row.Outgoing && row.From == notice.Sender(row.From.Domain())
 }
 
 // maxPreallocatedMessages bounds the memory that a range of IDs reserves.

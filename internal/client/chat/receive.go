@@ -192,7 +192,7 @@ func (c *Service) decodeRowAndView(incoming *IncomingMail) (store.Message, *grou
 	}
 	if view != nil {
 		if row.Group = view.ID; group.IsChange(received.Headers) {
-			row.ExpiresAt = time.Time{}
+			row.ExpiresAt, row.Details.IsGroupChange = time.Time{}, true
 		}
 	}
 	return row, view

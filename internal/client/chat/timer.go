@@ -210,7 +210,7 @@ func ValidateTimer(chat types.Chat, duration time.Duration) error {
 // duration after that device has stored them. A duration of 0 turns the timer off.
 func (c *Service) QueueTimerChange(tx *store.Tx, chat types.Chat, duration time.Duration) error {
 	row := store.Message{
-		Contact: chat.Contact, Group: chat.Group, Text: fmt.Sprintf("Messages now disappear after %v.", duration),
+		Contact: chat.Contact, Group: chat.Group, Text: fmt.Sprintf("Messages now disappear after %s.", clock.FormatDuration(duration)),
 		Details: store.MessageDetails{Headers: map[string]string{headerContent: contentTimerChange}},
 	}
 	if duration == 0 {

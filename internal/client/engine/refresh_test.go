@@ -114,7 +114,7 @@ func TestTimerChangeReachesAMemberWhoseAdditionWaits(t *testing.T) {
 	alice.relays.WaitUntilSettled()
 	require.NoError(t, bob.openSameProfile().SetTimer(t.Context(), types.Chat{Group: group.ID}, time.Hour))
 	alice.relays.WaitUntilSettled()
-	if syncDevices(dave); !slices.Contains(dave.listInbox(), "Messages now disappear after 1h0m0s.") {
+	if syncDevices(dave); !slices.Contains(dave.listInbox(), "Messages now disappear after 1 hour.") {
 		t.Errorf("the new member's inbox is %q, expected the change of the timer", dave.listInbox())
 	}
 }

@@ -55,7 +55,7 @@ func syncInTurn(devices ...*testDevice) {
 	}
 }
 
-const hourTimerText = "Messages now disappear after 1h0m0s."
+const hourTimerText = "Messages now disappear after 1 hour."
 
 func TestClockCorrectionExpiresNoMessage(t *testing.T) {
 	t.Parallel()

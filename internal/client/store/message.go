@@ -95,6 +95,8 @@ type MessageDetails struct {
 	IsForwarded  bool   `json:"forwarded,omitempty"`
 	// IsFromNonMember means that the sender was not in the group when the message arrived.
 	IsFromNonMember bool `json:"from_non_member,omitempty"`
+	// IsGroupChange marks a fetched message that adds or removes a member, or renames the group.
+	IsGroupChange bool `json:"group_change,omitempty"`
 	// IsRepeat marks the repeat of an edit. It keeps that edit's SentAt, so that it outranks no later one.
 	IsRepeat bool `json:"-"`
 	// TimerChangedAt is when Timer was set as far as the sender knows, in Unix milliseconds, or 0.
