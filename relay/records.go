@@ -32,6 +32,7 @@ func (s *Server) buildRecordService(ctx context.Context, set *services) error {
 	known := s.config.listRecordRelays(s.options.Network)
 	_, err := set.records.OpenDirectory(ctx, records.DirectoryOptions{
 		Known: known, IsPublic: s.config.Records.UsesPublicList, IsClosed: len(known) > 0 && len(s.config.Records.SuggestedRelays) == 0,
+		Secret: s.signer.GetIssuerKey(),
 		GetInfo: func(ctx context.Context, domain string) (api.Info, error) {
 			return fetchInfo(ctx, s.options.Network, domain)
 		},

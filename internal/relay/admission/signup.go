@@ -44,6 +44,8 @@ type Capacity struct {
 	SignUp   SignUpMode
 	// FreeAccounts is the number of further sign-ups that the relay accepts. It is 0 unless anyone can create one.
 	FreeAccounts uint64
+	// ActiveAccounts is 0 during a shutdown.
+	ActiveAccounts uint64
 	// IsMachineFull means that sign-ups are deferred for lack of connections or disk space.
 	IsMachineFull bool
 	isFull        bool
@@ -62,6 +64,7 @@ func (g *Gate) GetCapacity(ctx context.Context) (capacity Capacity, err error) {
 		}
 		activeCount, countErr := account.Count(reader, account.Active)
 		signUps, err := g.loadSignUpCounts(reader)
+		capacity.ActiveAccounts = activeCount
 		allowedCount, servableCount := uint64(max(int64(g.limits.Load().Accounts)-int64(activeCount), 0)), g.computeMachineCapacity(signUps)
 		if capacity.isFull, capacity.IsMachineFull = allowedCount == 0, servableCount == 0; capacity.SignUp == SignUpOpen {
 			capacity.FreeAccounts = min(allowedCount, servableCount)

@@ -51,7 +51,7 @@ type Options struct {
 	Logger    *slog.Logger
 	// Limits, RecordRelays and PartnerRelays are reported to clients.
 	Limits        api.Limits
-	RecordRelays  func() []string
+	RecordRelays  func(accountCount uint64) []string
 	PartnerRelays []string
 	// IssueMovedAccount is [movelink.Service.IssueAccount].
 	IssueMovedAccount func(ctx context.Context, seed, token string) (_ account.Account, password string, _ error)

@@ -1,7 +1,11 @@
 package records
 
 import (
+	"cmp"
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -16,8 +20,11 @@ import (
 )
 
 const (
-	// SuggestionCount is the size of the sample that a client or another relay gets.
+	// SuggestionCount is the number of relays that a client or another relay gets.
 	SuggestionCount = 12
+	// AccountsPerSuggestion accounts get the same suggestions. A record relay thus keeps the records
+	// of about 50,000 accounts of one relay, which is a fifth of the default quota once all have moved.
+	AccountsPerSuggestion = 200_000
 	// maxListings bounds the directory, and maxOperatorListings one registered domain's part.
 	maxListings         = 4096
 	maxOperatorListings = 4
@@ -40,6 +47,8 @@ type DirectoryOptions struct {
 	IsPublic bool
 	// IsClosed means that Known has every relay of the network, so none needs a greeting.
 	IsClosed bool
+	// Secret decides which relays are suggested, so that nobody can choose a domain that is.
+	Secret []byte
 	// GetInfo asks a relay for its description.
 	GetInfo func(ctx context.Context, domain string) (api.Info, error)
 }
@@ -55,11 +64,12 @@ type Directory struct {
 
 	mutex    sync.Mutex
 	listings map[string]*listing
-	// listed has the domains to suggest, sorted.
+	// listed has the domains to suggest. If not all of them fit, they are in the order of their ranks.
 	listed []string
 }
 
 type listing struct {
+	rank              uint64
 	isKnown, isListed bool
 	// isStored means that the relay has once answered, and has a row.
 	isStored      bool
@@ -77,7 +87,7 @@ func buildListingKey(domain string) store.Key {
 func (s *Service) OpenDirectory(ctx context.Context, options DirectoryOptions) (*Directory, error) {
 	d := &Directory{service: s, options: options, wake: make(chan struct{}, 1), listings: map[string]*listing{}}
 	for _, domain := range options.Known {
-		d.listings[domain] = &listing{isKnown: true, isListed: true}
+		d.listings[domain] = &listing{rank: d.computeRank(domain), isKnown: true, isListed: true}
 	}
 	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		table := store.NewKey(tableListings)
@@ -85,7 +95,7 @@ func (s *Service) OpenDirectory(ctx context.Context, options DirectoryOptions) (
 			domain, row := store.NewKeyDecoder(key).ReadString(), store.NewDecoder(value, 1)
 			isListed, isKnown := row.ReadBool(), d.listings[domain] != nil
 			if isKnown || options.IsPublic {
-				d.listings[domain] = &listing{isKnown: isKnown, isListed: isListed, isStored: true}
+				d.listings[domain] = &listing{rank: d.computeRank(domain), isKnown: isKnown, isListed: isListed, isStored: true}
 			}
 			return true, row.Finish()
 		})
@@ -103,22 +113,27 @@ func (s *Service) OpenDirectory(ctx context.Context, options DirectoryOptions) (
 	return d, err
 }
 
-// Suggest returns at most SuggestionCount relays at random, so that accounts spread
-// over the whole list.
-func (d *Directory) Suggest() []string {
+// computeRank is equal for the relays of one operator, who therefore gains nothing by trying subdomains.
+func (d *Directory) computeRank(domain string) uint64 {
+	mac := hmac.New(sha256.New, d.options.Secret)
+	mac.Write([]byte("vostok record relay rank " + d.service.options.Domain + " " + address.GetRegisteredDomain(domain)))
+	return binary.BigEndian.Uint64(mac.Sum(nil))
+}
+
+// Suggest returns at most SuggestionCount relays for a relay that has accountCount accounts. They stay the
+// same for AccountsPerSuggestion accounts, whose records then share requests and commits when they move.
+func (d *Directory) Suggest(accountCount uint64) []string {
 	d.mutex.Lock()
 	listed := d.listed
 	d.mutex.Unlock()
 	if len(listed) <= SuggestionCount {
 		return listed
 	}
-	sample := make([]string, 0, SuggestionCount)
-	for len(sample) < SuggestionCount {
-		if domain := listed[rand.IntN(len(listed))]; !slices.Contains(sample, domain) {
-			sample = append(sample, domain)
-		}
+	suggested, start := make([]string, SuggestionCount), accountCount/AccountsPerSuggestion*SuggestionCount
+	for index := range suggested {
+		suggested[index] = listed[(start+uint64(index))%uint64(len(listed))]
 	}
-	return sample
+	return suggested
 }
 
 // Announce makes every relay in the directory check this one again. Call it after a
@@ -165,13 +180,16 @@ func (d *Directory) addCandidate(domain string) {
 		}
 	}
 	if count < maxOperatorListings {
-		d.listings[domain] = &listing{checkAt: d.service.options.Clock.Now(), needsGreeting: true}
+		d.listings[domain] = &listing{rank: d.computeRank(domain), checkAt: d.service.options.Clock.Now(), needsGreeting: true}
 	}
 }
 
 // updateListed needs the mutex.
 func (d *Directory) updateListed() {
 	d.listed = slices.DeleteFunc(slices.Sorted(maps.Keys(d.listings)), func(domain string) bool { return !d.listings[domain].isListed })
+	if len(d.listed) > SuggestionCount {
+		slices.SortStableFunc(d.listed, func(a, b string) int { return cmp.Compare(d.listings[a].rank, d.listings[b].rank) })
+	}
 }
 
 func (d *Directory) run(ctx context.Context) {

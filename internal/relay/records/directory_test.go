@@ -1,6 +1,7 @@
 package records_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -64,24 +65,23 @@ func TestOneKnownRelayLeadsToTheWholeListWithoutClosingOnes(t *testing.T) {
 	})
 }
 
-func TestSuggestionsSpreadOverTheWholeList(t *testing.T) {
+func TestAccountsOfOneRelayGetTheSameSuggestionsAndOtherRelaysDifferentOnes(t *testing.T) {
 	t.Parallel()
 	var known []string
-	for letter := 'a'; letter <= 'z'; letter++ {
-		known = append(known, string(letter)+".test")
+	for index := range 100 {
+		known = append(known, fmt.Sprintf("other%d.test", index))
 	}
-	relays := relaytest.Start(t, 1, relaytest.Options{Configure: func(config *relay.Config) { config.Records.SuggestedRelays = known }})
-	seen := map[string]bool{}
-	for range 100 {
-		sample := listSuggestions(t, relays, 0)
-		if len(slices.Compact(sample)) != records.SuggestionCount {
-			t.Fatalf("the sample is %q, expected %d different relays", sample, records.SuggestionCount)
-		}
-		for _, domain := range sample {
-			seen[domain] = true
-		}
+	relays := relaytest.Start(t, 2, relaytest.Options{Configure: func(config *relay.Config) { config.Records.SuggestedRelays = known }})
+	first := listSuggestions(t, relays, 0)
+	if len(slices.Compact(slices.Clone(first))) != records.SuggestionCount {
+		t.Fatalf("the suggestions are %q, expected %d different relays", first, records.SuggestionCount)
 	}
-	if len(seen) != len(known) {
-		t.Errorf("100 samples name %d relays, expected all %d", len(seen), len(known))
+	relays.CreateAccount(0)
+	relays.Restart(0)
+	if actual := listSuggestions(t, relays, 0); !slices.Equal(actual, first) {
+		t.Errorf("after a sign-up and a restart the suggestions are %q, expected %q", actual, first)
+	}
+	if slices.Equal(listSuggestions(t, relays, 1), first) {
+		t.Errorf("both relays suggest %q, expected different relays", first)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/relay/records"
 )
 
 // InitialVersion is the version of every initial relay list, and the time at
@@ -27,18 +28,31 @@ func (p *Population) DeriveIdentity(user int) (*cert.Identity, error) {
 // recordRelayCount is the number of record relays that a client keeps.
 const recordRelayCount = 3
 
-// ListRecordRelays returns the domains of the user's record relays: random
-// relays on which the user has no initial address.
+// ListRecordRelays returns the domains of the user's record relays: random ones
+// among the suggestions of the first relay, on which the user has no initial address.
 func (p *Population) ListRecordRelays(user int) []string {
 	taken := p.appendInitialRelays(nil, user)
-	random := p.source.newGenerator(purposeRecordRelay, user, 0)
+	suggested, random := p.listSuggestedRelays(user), p.source.newGenerator(purposeRecordRelay, user, 0)
 	var domains []string
 	for len(domains) < recordRelayCount && len(taken) < p.scenario.Relays.Count {
-		if relay := 1 + random.IntN(p.scenario.Relays.Count); !slices.Contains(taken, relay) {
+		if relay := 1 + random.IntN(p.scenario.Relays.Count); slices.Contains(suggested, relay) && !slices.Contains(taken, relay) {
 			taken, domains = append(taken, relay), append(domains, FormatRelayDomain(relay))
 		}
 	}
 	return domains
+}
+
+// listSuggestedRelays models what [records.Directory.Suggest] has returned at the user's first sign-up.
+func (p *Population) listSuggestedRelays(user int) (suggested []int) {
+	own := p.findAddressRelay(user, 0)
+	earlierAccountCount := (user+p.addressShifts[0])%p.GetUserCount() - p.relayBounds[own-1]
+	random := p.source.newGenerator(purposeSuggestedRelays, own, earlierAccountCount/records.AccountsPerSuggestion)
+	for len(suggested) < min(records.SuggestionCount, p.scenario.Relays.Count-1) {
+		if relay := 1 + random.IntN(p.scenario.Relays.Count); relay != own && !slices.Contains(suggested, relay) {
+			suggested = append(suggested, relay)
+		}
+	}
+	return suggested
 }
 
 // ListFormerAddresses returns the addresses that the user has left before the run. Their relay is gone.

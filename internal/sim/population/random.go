@@ -36,6 +36,7 @@ const (
 	purposeChatFile
 	purposeFormerAddress
 	purposeMoverOnline
+	purposeSuggestedRelays
 )
 
 // source yields random values that depend only on the seed and the arguments.
