@@ -12,9 +12,10 @@
 //
 // An update comes from keyupdate@ at the holder's domain. It is unsigned, since its certificate
 // is signed. The payload is a multipart/report disposition notification. Its Autocrypt field
-// has the outer From as addr, and the certificate without the User ID. Spaces pad the literal
-// packet to 1,024 bytes, or to a greater multiple of 256. A payload has at most 8 KiB, and a
-// key packet 2,200 bytes.
+// has the outer From as addr, and the certificate without the User ID. The literal packet is
+// compressed with ZIP, and spaces pad the result to 896 bytes plus a multiple of 256. Five
+// addresses on typical domains need no more than the first size. A payload has at most 8 KiB,
+// and a key packet 2,200 bytes.
 //
 // A group of recipients has one 16-byte key, which package release derives. The session key for
 // SEIPD version n is the first 16 bytes of the HMAC-SHA-256, under that key, of

@@ -3,12 +3,14 @@ package keyupdate
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ProtonMail/go-crypto/openpgp"
 	"pgregory.net/rapid"
 
 	"example.org/vostok/internal/address"
@@ -165,16 +167,44 @@ func TestChunksAndSlicesCarryAmendedPayloads(t *testing.T) {
 
 func TestPayloadSizeHidesTheListLength(t *testing.T) {
 	alice := certtest.NewUser(t, "alice@relay1.test")
+	domains := []string{"nine.chatrun.test", "mehl.test", "chat.sus.test", "mailchat.test", "chat.admins.test"}
 	rapid.Check(t, func(t *rapid.T) {
-		var addresses []address.Address
-		for index := range rapid.IntRange(1, cert.MaxAddresses).Draw(t, "address_count") {
-			addresses = append(addresses, address.Address(fmt.Sprintf("account%02d@%s.test", index, strings.Repeat("r", rapid.IntRange(1, 20).Draw(t, "domain_length")))))
+		random := certtest.NewRandom(rapid.String().Draw(t, "seed"))
+		readRandom := func(byteCount int) []byte {
+			data, _ := io.ReadAll(io.LimitReader(random, int64(byteCount)))
+			return data
 		}
-		payloads := buildPayloads(t, alice.Certify(t, certtest.InitialVersion, addresses...))
-		if len(payloads.V1) != 1068 || len(payloads.V2) != 1095 {
-			t.Fatalf("payloads have %d and %d bytes", len(payloads.V1), len(payloads.V2))
+		list := cert.RelayList{Version: certtest.InitialVersion}
+		for _, domain := range domains[:rapid.IntRange(1, cert.MaxAddresses).Draw(t, "address_count")] {
+			list.Addresses = append(list.Addresses, address.Address(fmt.Sprintf("%x@%s", readRandom(7), domain)))
+		}
+		certificate, err := alice.Identity.Certify(list, cert.Notations{Locator: append(readRandom(49), strings.Join(domains[:3], ",")...), Flagged: list.Addresses})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if payloads := buildPayloads(t, certificate); len(payloads.V1) != 940 || len(payloads.V2) != 967 {
+			t.Fatalf("payloads have %d and %d bytes, expected 940 and 967", len(payloads.V1), len(payloads.V2))
 		}
 	})
+}
+
+func TestCompressedContentHasAPaddedSize(t *testing.T) {
+	random := certtest.NewRandom("content")
+	for contentSize := 200; contentSize < 1500; contentSize++ {
+		content, _ := io.ReadAll(io.LimitReader(random, int64(contentSize)))
+		plaintext, err := compressContent(content)
+		if err != nil || (len(plaintext)-minPlaintextSize)%plaintextSizeStep != 0 {
+			t.Fatalf("content of %d bytes became %d bytes, error %v", contentSize, len(plaintext), err)
+		}
+		message, err := openpgp.ReadMessage(bytes.NewReader(plaintext), nil, nil, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		padded, err := io.ReadAll(message.UnverifiedBody)
+		if padding, hasContent := bytes.CutPrefix(padded, content); err != nil || !hasContent || len(bytes.Trim(padding, " ")) > 0 {
+			t.Fatalf("content of %d bytes was read as %q, error %v", contentSize, padded, err)
+		}
+	}
 }
 
 func TestAssembleKeepsMessageIDOnOneLine(t *testing.T) {

@@ -1,10 +1,15 @@
 package keyupdate
 
 import (
+	"bytes"
+	"compress/flate"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -22,8 +27,15 @@ const (
 
 	// The plaintext is padded to minPlaintextSize plus a multiple of
 	// plaintextSizeStep, so that the size says little about the list.
-	minPlaintextSize  = 1024
+	minPlaintextSize  = 896
 	plaintextSizeStep = 256
+
+	// algorithmZIP is the OpenPGP identifier of DEFLATE, which every implementation can read.
+	algorithmZIP = 1
+	// storedBlockOverhead is the header of an uncompressed DEFLATE block (RFC 1951, section 3.2.4).
+	storedBlockOverhead = 5
+	// compressedOverhead is the header of a compressed data packet of 192 to 8,383 bytes, with its algorithm.
+	compressedOverhead = 4
 
 	// reportEntity is a read receipt for no message (RFC 8098), which Delta Chat
 	// processes without showing anything.
@@ -71,29 +83,52 @@ func (p Payloads) Select(seipdVersion int) []byte {
 // payloads are valid only in messages whose From is from.
 func BuildPayloads(sessionKey SessionKey, certificate *cert.Certificate, from address.Address, random io.Reader) (Payloads, error) {
 	content := append(pgpmime.AppendAutocryptHeader(nil, from, certificate.CompactBytes()), reportEntity...)
-	literal := pgpmime.NewLiteralPacket(padContent(content))
+	plaintext, err := compressContent(content)
+	if err != nil {
+		return Payloads{}, fmt.Errorf("compress payload: %w", err)
+	}
 	var payloads Payloads
-	var err error
-	if payloads.V1, err = pgpmime.EncryptPayload(sessionKey.deriveKey(1), 1, literal, random); err != nil {
+	if payloads.V1, err = pgpmime.EncryptPayload(sessionKey.deriveKey(1), 1, plaintext, random); err != nil {
 		return Payloads{}, err
 	}
-	if payloads.V2, err = pgpmime.EncryptPayload(sessionKey.deriveKey(2), 2, literal, random); err != nil {
+	if payloads.V2, err = pgpmime.EncryptPayload(sessionKey.deriveKey(2), 2, plaintext, random); err != nil {
 		return Payloads{}, err
 	}
 	return payloads, nil
 }
 
-// padContent extends the MIME epilogue with spaces. GnuPG 2.2 does not know the
-// OpenPGP padding packet.
-func padContent(content []byte) []byte {
-	size := minPlaintextSize
-	for size < len(content)+pgpmime.LiteralOverhead {
-		size += plaintextSizeStep
+// compressContent returns a compressed data packet of a padded size, around a literal packet with content.
+//
+// GnuPG 2.2 does not know the OpenPGP padding packet, so the padding is spaces in the MIME epilogue. Those
+// and the literal packet's header, which counts them, are uncompressed blocks: their sizes are then known.
+func compressContent(content []byte) ([]byte, error) {
+	var deflated bytes.Buffer
+	writer, err := flate.NewWriter(&deflated, flate.BestCompression)
+	if err != nil {
+		return nil, err
 	}
-	for len(content)+pgpmime.LiteralOverhead < size {
-		content = append(content, ' ')
+	_, err = writer.Write(content)
+	if err = errors.Join(err, writer.Flush()); err != nil { // Flush aligns to a byte, and leaves the stream open.
+		return nil, err
 	}
-	return content
+	paddingSize := minPlaintextSize - compressedOverhead - 2*storedBlockOverhead - pgpmime.LiteralOverhead - deflated.Len()
+	for paddingSize < 0 {
+		paddingSize += plaintextSizeStep
+	}
+	padding := bytes.Repeat([]byte{' '}, paddingSize)
+	literal := pgpmime.NewLiteralPacket(slices.Concat(content, padding))
+	body := appendStoredBlock([]byte{algorithmZIP}, literal[:len(literal)-len(content)-paddingSize], false)
+	return pgppacket.Append(nil, pgppacket.TagCompressedData, appendStoredBlock(append(body, deflated.Bytes()...), padding, true)), nil
+}
+
+// appendStoredBlock appends an uncompressed DEFLATE block. data has less than 64 KiB.
+func appendStoredBlock(output, data []byte, isFinal bool) []byte {
+	var flags byte
+	if isFinal {
+		flags = 1
+	}
+	output = binary.LittleEndian.AppendUint16(append(output, flags), uint16(len(data)))
+	return append(binary.LittleEndian.AppendUint16(output, ^uint16(len(data))), data...)
 }
 
 // Assemble returns the RFC 5322 message with the given key packets: all of a

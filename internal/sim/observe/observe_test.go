@@ -2,6 +2,7 @@ package observe
 
 import (
 	"bytes"
+	"compress/flate"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/format/pgppacket"
 	"example.org/vostok/internal/sim/history"
 )
 
@@ -29,6 +31,8 @@ type draft struct {
 	keyPackets        [][]byte
 	outerHeader       string
 	plaintext         []byte
+	// wrap, unless nil, replaces the literal packet.
+	wrap func(literal []byte) []byte
 }
 
 func newDraft(t testing.TB, seipdVersion int) *draft {
@@ -48,12 +52,25 @@ func newDraft(t testing.TB, seipdVersion int) *draft {
 }
 
 func (d *draft) encode() []byte {
-	payload, err := pgpmime.EncryptPayload(d.sessionKey, d.seipdVersion, pgpmime.NewLiteralPacket(d.plaintext), certtest.NewRandom("payload"))
+	packets := pgpmime.NewLiteralPacket(d.plaintext)
+	if d.wrap != nil {
+		packets = d.wrap(packets)
+	}
+	payload, err := pgpmime.EncryptPayload(d.sessionKey, d.seipdVersion, packets, certtest.NewRandom("payload"))
 	if err != nil {
 		d.t.Fatal(err)
 	}
 	envelope := pgpmime.Envelope{From: senderAddress, MessageID: "id@localhost", Date: time.Unix(0, 0), KeyPackets: d.keyPackets, Payload: payload}
 	return append([]byte(d.outerHeader), envelope.Encode()...)
+}
+
+// compressPackets returns a compressed data packet in which trailer follows the DEFLATE stream.
+func compressPackets(packets []byte, trailer string) []byte {
+	body := bytes.NewBuffer([]byte{byte(packet.CompressionZIP)})
+	writer, _ := flate.NewWriter(body, flate.BestSpeed) // The level is valid, and a bytes.Buffer never fails.
+	_, _ = writer.Write(packets)
+	_ = writer.Close()
+	return pgppacket.Append(nil, pgppacket.TagCompressedData, append(body.Bytes(), trailer...))
 }
 
 func makeRecipient(user certtest.User) Recipient {
@@ -92,6 +109,18 @@ func TestDefectiveUpdatesAreFlagged(t *testing.T) {
 	}{
 		"address in an outer header": {leak, func(d *draft) { d.outerHeader = "Cc: <Carol@c.test>\r\n" }},
 		"address in the plaintext":   {leak, func(d *draft) { d.plaintext = append(d.plaintext, "also to carol@c.test"...) }},
+		"address in the compressed plaintext": {leak, func(d *draft) {
+			d.plaintext, d.wrap = append(d.plaintext, "also to carol@c.test"...), func(literal []byte) []byte { return compressPackets(literal, "") }
+		}},
+		"packet after the literal data": {history.Unreadable, func(d *draft) {
+			d.wrap = func(literal []byte) []byte { return compressPackets(slices.Concat(literal, literal), "") }
+		}},
+		"bytes after the DEFLATE stream": {history.Unreadable, func(d *draft) {
+			d.wrap = func(literal []byte) []byte { return compressPackets(literal, "carol@c.test") }
+		}},
+		"packet after the compressed data": {history.Unreadable, func(d *draft) {
+			d.wrap = func(literal []byte) []byte { return append(compressPackets(literal, ""), literal...) }
+		}},
 		"certificate of another recipient": {leak, func(d *draft) {
 			gossip := pgpmime.AppendAutocryptHeader(nil, senderAddress, d.carol.Certificate.Bytes())
 			d.plaintext = slices.Concat(bytes.Replace(gossip, []byte("Autocrypt"), []byte("Autocrypt-Gossip"), 1), d.plaintext)

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"bytes"
+	"compress/flate"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -16,6 +17,9 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/sim/history"
 )
+
+// tagCompressedData is the packet type of RFC 9580, section 5.6.
+const tagCompressedData = 8
 
 // payload is what the encrypted part of an update contains.
 type payload struct {
@@ -73,7 +77,7 @@ func decryptPayload(opaque *packet.OpaquePacket, sessionKey *packet.EncryptedKey
 	return content, nil
 }
 
-// readPlaintext returns the body of the one literal packet in the payload. A
+// readPlaintext returns the body of the one literal packet in the payload, which may be compressed. A
 // signature would be refused here: it can list the intended recipients.
 func readPlaintext(opaque *packet.OpaquePacket, sessionKey *packet.EncryptedKey) ([]byte, error) {
 	parsed, err := opaque.Parse()
@@ -92,18 +96,35 @@ func readPlaintext(opaque *packet.OpaquePacket, sessionKey *packet.EncryptedKey)
 	if err := errors.Join(err, reader.Close()); err != nil {
 		return nil, err
 	}
-	packets := bytes.NewReader(decrypted)
-	inner, err := packet.Read(packets)
+	return readLiteral(decrypted, true)
+}
+
+// readLiteral fails if encoded has any byte outside the literal packet and its compression.
+func readLiteral(encoded []byte, allowsCompression bool) ([]byte, error) {
+	packets := bytes.NewReader(encoded)
+	opaque, err := packet.NewOpaqueReader(packets).Next()
+	if err != nil {
+		return nil, err
+	} else if packets.Len() > 0 {
+		return nil, fmt.Errorf("%d bytes follow the packet of type %d", packets.Len(), opaque.Tag)
+	}
+	if allowsCompression && opaque.Tag == tagCompressedData && bytes.HasPrefix(opaque.Contents, []byte{byte(packet.CompressionZIP)}) {
+		deflated := bytes.NewReader(opaque.Contents[1:]) // flate does not read ahead from an io.ByteReader.
+		inflated, err := io.ReadAll(flate.NewReader(deflated))
+		if err != nil {
+			return nil, err
+		} else if deflated.Len() > 0 {
+			return nil, fmt.Errorf("%d bytes follow the compressed data", deflated.Len())
+		}
+		return readLiteral(inflated, false)
+	}
+	inner, err := opaque.Parse()
 	if err != nil {
 		return nil, err
 	}
 	literal, ok := inner.(*packet.LiteralData)
 	if !ok {
-		return nil, fmt.Errorf("it starts with a %T, expected literal data", inner)
+		return nil, fmt.Errorf("it has a %T, expected literal data", inner)
 	}
-	plaintext, err := io.ReadAll(literal.Body)
-	if err == nil && packets.Len() > 0 {
-		err = fmt.Errorf("%d bytes follow the literal data", packets.Len())
-	}
-	return plaintext, err
+	return io.ReadAll(literal.Body)
 }

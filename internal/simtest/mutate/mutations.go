@@ -136,7 +136,7 @@ var mutations = []mutation{
 	}},
 	{"payload-lists-recipients", "privacy", "mutation-move", []edit{
 		{"client/move/build.go", "contacts[index] = recipient.Contact", "OLD\nif MUTANT { keyupdate.MutantText += fmt.Sprintln(recipient.Addresses) }"},
-		{"format/keyupdate/payload.go", "literal := pgpmime.NewLiteralPacket(padContent(content))", "content = append(content, MutantText...)\nOLD"},
+		{"format/keyupdate/payload.go", "plaintext, err := compressContent(content)", "content = append(content, MutantText...)\nOLD"},
 	}},
 
 	{"pending-counts-as-reached", "status", "mutation-move", []edit{
