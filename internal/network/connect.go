@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"example.org/vostok/internal/stack"
 )
 
 const (
@@ -112,6 +114,7 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 	attempts := planAttempts(endpoints, service, prefersLeader)
 	for index, current := range attempts {
 		running.Go(func() {
+			stack.Grow()
 			defer close(current.finished)
 			if current.isRedundant(&openCount) || current.previous != nil && ctx.Err() != nil {
 				return

@@ -3,6 +3,7 @@
 // The runtime doubles a full stack by copying it, and must then adjust every frame.
 // A goroutine that reaches Pebble or a TLS handshake does that three times, each time
 // with more frames. One growth at its start costs a fraction; see journal/servers.md.
+// Start at [Grow], or at [Pool] for frequent small tasks.
 package stack
 
 // frameBytes needs a stack of 16 KiB.

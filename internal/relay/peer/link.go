@@ -14,7 +14,6 @@ import (
 
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/budget"
-	"example.org/vostok/internal/stack"
 )
 
 const (
@@ -360,13 +359,12 @@ func (l *link) readRequest(frame header) error {
 	var err error
 	if request.small, err = readBody(l.openBody(frame), frame.length); err == nil {
 		request.Body, request.Interrupt = bytes.NewReader(request.small), func() {}
-		go func() { l.sendResponse(frame, l.callHandler(frame, request)) }()
+		l.service.handlerPool.Go(func() { l.sendResponse(frame, l.callHandler(frame, request)) })
 	}
 	return err
 }
 
 func (l *link) callHandler(frame header, request Request) (response Response) {
-	stack.Grow()
 	handler := l.service.handlers[Kind(frame.frameType)]
 	if l.authenticationErr != nil {
 		return Response{Status: StatusUnsupported, Body: []byte(l.authenticationErr.Error())}

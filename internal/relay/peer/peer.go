@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/pool"
+	"example.org/vostok/internal/stack"
 )
 
 const (
@@ -162,6 +163,8 @@ type Service struct {
 	idleHTTP    *pool.Pool[*httpConnection]
 	// idleLinks has the links for large requests.
 	idleLinks *pool.Pool[*link]
+	// handlerPool serves the small requests.
+	handlerPool stack.Pool
 
 	mutex sync.Mutex
 	// opened and accepted have the newest shared link with each host, by the side
@@ -198,6 +201,7 @@ func (s *Service) Close() {
 	}
 	s.idleLinks.Close()
 	s.idleHTTP.Close()
+	s.handlerPool.Close()
 }
 
 // BuildServerConfig returns the TLS configuration of the HTTPS listener.

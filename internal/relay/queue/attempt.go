@@ -16,7 +16,6 @@ import (
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
-	"example.org/vostok/internal/stack"
 	"example.org/vostok/internal/timing"
 )
 
@@ -61,7 +60,6 @@ type attempt struct {
 type destinationError struct{ error }
 
 func (q *Queue) runAttempt(ctx context.Context, s *stream) {
-	stack.Grow()
 	a := &attempt{queue: q, stream: s, domain: s.destination.domain, startedAt: q.options.ExpiryClock.Now()}
 	err := a.run(ctx)
 	a.memory.Release()

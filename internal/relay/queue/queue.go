@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/stack"
 )
 
 const (
@@ -267,8 +268,16 @@ func (q *Queue) HandleResults(kind Kind, handler ResultHandler) {
 // cursors are saved. It may be called once.
 func (q *Queue) Run(ctx context.Context) error {
 	var running sync.WaitGroup
+	var attemptPool stack.Pool
+	defer attemptPool.Close()
 	q.mutex.Lock()
-	q.startAttempt = func(s *stream) { running.Go(func() { q.runAttempt(ctx, s) }) }
+	q.startAttempt = func(s *stream) {
+		running.Add(1)
+		attemptPool.Go(func() {
+			defer running.Done()
+			q.runAttempt(ctx, s)
+		})
+	}
 	now := q.options.ExpiryClock.Now()
 	for _, d := range q.destinations {
 		q.schedule(d, now)
