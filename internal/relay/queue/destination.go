@@ -14,6 +14,8 @@ const (
 	// pingInterval is the longest silence towards a destination that has recent mail. It
 	// bounds the time to notice that the destination has died or lost mail.
 	pingInterval = 5 * time.Minute
+	// pingAlignment is the interval to which a ping is rounded down, so that pings share wake-ups on both sides.
+	pingAlignment = time.Minute
 	// watchDuration is how long Probe keeps a destination checked.
 	watchDuration = 20 * time.Minute
 )
@@ -164,6 +166,9 @@ func (d *destination) setEpoch(epoch api.Epoch) {
 	d.epoch = epoch
 }
 
+// computePingTime returns when a destination that has answered at now is due for a ping.
+func computePingTime(now time.Time) time.Time { return now.Add(pingInterval).Truncate(pingAlignment) }
+
 // isMonitored reports whether anyone depends on knowing that the destination is up.
 func (d *destination) isMonitored(now time.Time) bool {
 	return now.Before(d.watchedUntil) || now.Sub(d.getDeliveredAt()) < timing.QueueLifetime
@@ -184,7 +189,7 @@ func (q *Queue) isIdle(d *destination) bool {
 func (q *Queue) ensureDestination(domain string) *destination {
 	d := q.destinations[domain]
 	if d == nil {
-		d = &destination{domain: domain, heapIndex: -1, pingAt: q.options.ExpiryClock.Now().Add(pingInterval)}
+		d = &destination{domain: domain, heapIndex: -1, pingAt: computePingTime(q.options.ExpiryClock.Now())}
 		for kind := range StreamCount {
 			d.streams[kind].destination, d.streams[kind].kind = d, kind
 		}
@@ -259,7 +264,7 @@ func (q *Queue) NoteRequest(domain string, epoch api.Epoch) {
 		return // Only an answer ends an outage, which may be one-way.
 	}
 	if d.isConnected = true; d.observed == nil { // Nobody waits for a probe.
-		d.pingAt = now.Add(pingInterval + pingInterval/8)
+		d.pingAt = now.Add(pingInterval + pingInterval/8).Truncate(pingAlignment / 2)
 	}
 	if epoch != d.epoch {
 		d.setEpoch(epoch)

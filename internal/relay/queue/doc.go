@@ -51,8 +51,8 @@
 //  3. After a start, a failure or a change of the peer's epoch, a stream reads its mark with an
 //     empty batch, a probe.
 //
-// A destination that has confirmed mail within 30 days is pinged after 5 idle minutes, and a
-// relay asks for a ping when it starts. With a server that has no marks, a crash repeats up to
+// A destination that has confirmed mail within 30 days is pinged after 4 to 5 idle minutes, at a full
+// minute, and a relay asks for a ping when it starts. With a server that has no marks, a crash repeats up to
 // 2 s of sending.
 //
 // A destination is down while no mail server answers for it. If another kind of mail server

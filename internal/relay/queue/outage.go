@@ -79,7 +79,7 @@ func (q *Queue) updateOutage(d *destination, reply Reply, now time.Time) {
 		}
 	default:
 		q.markUp(d, now)
-		d.isConnected, d.pingAt = true, now.Add(pingInterval)
+		d.isConnected, d.pingAt = true, computePingTime(now)
 	}
 }
 

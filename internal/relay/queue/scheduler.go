@@ -63,7 +63,7 @@ func (q *Queue) schedule(d *destination, now time.Time) {
 	}
 	isMonitored := d.isMonitored(now) && d.domain != q.options.Domain
 	if chat := &d.streams[StreamChat]; isMonitored && !chat.isRunning && isDue(d.pingAt) {
-		chat.needsPing, d.pingAt = true, now.Add(pingInterval)
+		chat.needsPing, d.pingAt = true, computePingTime(now)
 	}
 	for kind := range d.streams {
 		s := &d.streams[kind]
