@@ -11,7 +11,6 @@ These were argued from the code, and none was tried unless its entry says so.
 | A stock relay deletes an update after 20 days | It reports no fetch, so only repeats without evidence would help, and they break the budget. |
 | A stock old address forwards nothing, and stock relays hold no updates | The new relay would need an IMAP client and the user's password, or a new kind of account. |
 | A Delta Chat user who has not subscribed gets no drain | The app tells its old relay nothing. |
-| Delta Chat skips mail from before its first `SELECT` | The relay cannot tell an app's first `SELECT` from a later one, and a false `UIDNEXT` is a wrong answer to every other client. |
 | Holders see the contacts' addresses, and a relay sees which mailboxes share a payload | A holder must address the mail. Hiding local parts needs a key for each relay and a new format, which stock relays would lack. |
 | Record relays see release times and a watching device's IP address | It needs cover traffic, and a proxy for long polls. |
 | Any certificate is accepted from an IP address or a name with `_` | No authority issues one for such a relay, and a pinned key would stop its mail when it is reinstalled. Excluding MX names gains nothing: whoever can forge an MX record can name a host of their own, with a valid certificate. |

@@ -27,6 +27,22 @@ Refusing a message that is delivered anyway would show the link before the closi
 
 **What remains.** A user who never opens the connectivity view sees nothing until the relay is minimal. The phone apps were not run, only their core.
 
+## A second device that was offline
+
+**Problem.** With core 2.62, such a device learned the new address from the old mailbox, and began to read the new one at its `UIDNEXT`. It never got the chat that had
+arrived there, nor the message that removes the old address. We had listed this as a limit, because the relay cannot tell an app's first `SELECT` from a later one.
+It can tell from the next command: only a new device then asks for UIDs from `UIDNEXT` on. The core's own fix (41a4c51d) is in no release up to 2.73.
+
+| Option | Result |
+|---|---|
+| Omit `UIDNEXT` | Not built. By the source, every device then reads only 500 UIDs at a time, and stops for good at a larger gap. |
+| Report a lower `UIDNEXT` | Not built. It is a false answer, and the relay does not know which session should get it. |
+| Answer that one `FETCH` with all messages, which IMAP allows | 1 of 3 runs in one series still lost the chat. The removal makes the app reconnect in the middle of its download, after it has stored `UIDNEXT`. |
+| Do that once in each Delta Chat session of the account, for a day | Chosen: 100 of 100 runs of `TestOfflineDeltaChatDeviceCatchesUpAfterAMove` |
+
+**Cost.** For that day, each connection of the account's apps downloads all headers once. The day is kept in memory, so a device still misses mail if its download is
+interrupted, and it then stays offline for a day or the relay restarts.
+
 ## Counting who was told
 
 | Evidence | Result |

@@ -58,6 +58,9 @@ func (s *session) runFetch(c *command) error {
 	if err := c.readEnd(); err != nil {
 		return err
 	}
+	if c.isUID {
+		set = s.widenForCatchUp(set)
+	}
 	setsSeen := !s.selection.isReadOnly && slices.ContainsFunc(items, func(item fetchItem) bool { return item.setsSeen })
 	if setsSeen && !slices.Contains(items, fetchItem{name: "FLAGS"}) {
 		items = slices.Insert(items, 0, fetchItem{name: "FLAGS"})

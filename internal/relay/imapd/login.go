@@ -42,7 +42,7 @@ func (s *session) runLogout(c *command) error {
 // runID ignores what the client says of itself (RFC 2971).
 func (s *session) runID(c *command) error {
 	c.expect(' ')
-	c.readItemOrList(func() { c.readString() })
+	c.readItemOrList(func() { s.isDeltaChat = c.readString() == "Delta Chat" || s.isDeltaChat })
 	if err := c.readEnd(); err != nil {
 		return err
 	}

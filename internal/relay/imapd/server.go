@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -63,6 +64,8 @@ type Server struct {
 	*wire.Server
 	dependencies Dependencies
 	deletions    deletionLogs
+	// catchUpOwners has, as keys, the accounts that are within catchUpPeriod.
+	catchUpOwners sync.Map
 }
 
 // New returns a Server.

@@ -69,6 +69,10 @@ type session struct {
 	sentUIDs []uint32
 	// isAwaitingSelection is set from a SELECT of an account that a move link has created until confirmSelection.
 	isAwaitingSelection bool
+	// isDeltaChat is set if the client has given that name in ID, and followsSelection if the previous command gave UIDNEXT.
+	isDeltaChat, followsSelection bool
+	// hasCaughtUp is set once widenForCatchUp has selected all messages, and hasPromptedCatchUp by promptCatchUp.
+	hasCaughtUp, hasPromptedCatchUp bool
 	// selection outlives CLOSE, so that the next SELECT only reads what has changed.
 	selection     *selection
 	changes       changeTracker
@@ -250,6 +254,7 @@ func (s *session) runCommand(isPipelined bool) {
 			err = selected.run(s, c)
 		}
 	}
+	s.followsSelection = selected.isSelection
 	c.discardRemainder()
 	c.releaseMemory()
 	s.Gate.Throttle(s.ctx, 1+c.byteCount/bytesPerWorkUnit+min(s.rowCount, maxScanRows)/rowsPerWorkUnit)
