@@ -33,7 +33,8 @@
 //
 //   - A relay has the mail and can pass it on. It has not lost its disk, and it reaches an
 //     address that the sender knew, or the new address through that one's drain. After a
-//     change, the first two relays of the new list have the update.
+//     change, the first two relays of the new list have the update. A drain does not count if
+//     it may already lead to a saved list whose relays all lose the mail.
 //   - A device that has the mail is online and reaches a relay of the sender, which reaches the
 //     recipient in the same way. If all known addresses are down, the recipient's current ones
 //     count while that relay reaches one of the recipient's record relays.

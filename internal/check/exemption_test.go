@@ -324,3 +324,17 @@ func TestOnlyALongOutageOfAFormerRelayExemptsARepeat(t *testing.T) {
 		}
 	}
 }
+
+// Bob moves to d.test, and crashes after he has saved a further move to e.test. The drain of his first address may lead to either.
+func TestDrainMayLeadToAListThatIsOnlySaved(t *testing.T) {
+	firstMove := changeList(time.Second, bob, initialAddresses[bob], 2, "bob@d.test")
+	interruptedMove := changeList(30*time.Second, bob, "bob@d.test", 3, "bob@e.test")[:2:2]
+	lateUpdate := deliverUpdate(5*time.Hour, movedVersion, 1)
+	eraseRelay := func(domain string) history.Event { return failRelay(domain, 0, 290*time.Minute, history.LosesData) }
+	runCases(t, slices.Concat(moveAlice(), firstMove, events{lateUpdate}), []testCase{
+		{"the saved relay loses its mail", append(interruptedMove, eraseRelay("e.test")), "update_late_sender_offline_after_loss"},
+		{"no relay loses mail", interruptedMove, "reach"},
+		{"another relay loses its mail", append(interruptedMove, eraseRelay("x.test")), "reach"},
+		{"no further move", events{eraseRelay("e.test")}, "reach"},
+	})
+}

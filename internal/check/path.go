@@ -201,7 +201,7 @@ func (d *delivery) findCause(at, horizon time.Duration) cause {
 	} else if len(targets) == 0 {
 		return causeRecipientDown
 	}
-	heldCause := d.findHeldCause(at, current, targets)
+	heldCause := d.findHeldCause(at, horizon, current, targets)
 	if heldCause == "" {
 		return ""
 	}
@@ -235,7 +235,7 @@ func (d *delivery) hasAccount(target relay, at time.Duration) bool {
 }
 
 // findHeldCause returns "" if a relay that has the mail can deliver it without any device.
-func (d *delivery) findHeldCause(at time.Duration, current *ownList, targets []relay) cause {
+func (d *delivery) findHeldCause(at, horizon time.Duration, current *ownList, targets []relay) cause {
 	result := causeAllCopiesLost
 	for _, held := range d.holdings {
 		if at < held.acquired {
@@ -255,9 +255,9 @@ func (d *delivery) findHeldCause(at time.Duration, current *ownList, targets []r
 			case d.faults.hasLoss(holder, since) || len(d.listRemaining([]relay{holder}, at)) == 0:
 			case !d.faults.isUp(holder, at):
 				result = causeHolderDown
-			case !slices.ContainsFunc(d.listUploadedLists(held, at), func(known *ownList) bool { return !d.hasRoute(holder, known, current, usable, at) }):
+			case !slices.ContainsFunc(d.listUploadedLists(held, at), func(known *ownList) bool { return !d.hasRoute(holder, known, current, usable, at, horizon) }):
 				openCount++
-			case len(usable) == 0 || len(d.listRemaining(held.known.relays, at)) == 0 || d.hasRoute(holder, held.known, current, usable, at):
+			case len(usable) == 0 || len(d.listRemaining(held.known.relays, at)) == 0 || d.hasRoute(holder, held.known, current, usable, at, horizon):
 				result = causeSenderOfflineAfterLoss
 			default:
 				result = causePartition
@@ -310,7 +310,7 @@ func (d *delivery) findSourceCause(from *device, at, horizon time.Duration, curr
 		// A device looks the recipient up if all known addresses fail, through its own relay.
 		canLookUp := !slices.ContainsFunc(known.relays, func(target relay) bool { return d.faults.isUp(target, at) }) && !d.recipient.hasFlagAfter(known, history.RetiresLocator) &&
 			(known == current || slices.ContainsFunc(d.recipient.listKnownRecordRelays(known), isLinked))
-		if d.hasRoute(holder, known, current, targets, at) || canLookUp && slices.ContainsFunc(targets, isLinked) {
+		if d.hasRoute(holder, known, current, targets, at, horizon) || canLookUp && slices.ContainsFunc(targets, isLinked) {
 			return ""
 		}
 	}
@@ -319,7 +319,7 @@ func (d *delivery) findSourceCause(from *device, at, horizon time.Duration, curr
 
 // hasRoute reports whether holder reaches one of targets, which are relays of current,
 // through an address of known: directly, or by the drain of that address.
-func (d *delivery) hasRoute(holder relay, known, current *ownList, targets []relay, at time.Duration) bool {
+func (d *delivery) hasRoute(holder relay, known, current *ownList, targets []relay, at, horizon time.Duration) bool {
 	for index, first := range known.relays {
 		if !d.hasAccount(first, at) || !d.faults.isLinked(holder, first, at) {
 			continue
@@ -328,12 +328,21 @@ func (d *delivery) hasRoute(holder relay, known, current *ownList, targets []rel
 			if slices.Contains(targets, first) {
 				return true
 			}
-		} else if d.recipient.isForwarding(known, at) &&
+		} else if d.recipient.isForwarding(known, at) && !d.mayForwardToLostMailbox(current, at, horizon) &&
 			slices.ContainsFunc(targets, func(target relay) bool { return d.faults.isLinked(first, target, at) }) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayForwardToLostMailbox reports whether the recipient has saved a list after current of which no relay keeps mail until
+// horizon. A drain forwards straight to the newest list, and the history does not show whether a device has redirected it yet.
+func (d *delivery) mayForwardToLostMailbox(current *ownList, at, horizon time.Duration) bool {
+	return slices.ContainsFunc(d.recipient.lists, func(saved *ownList) bool {
+		return saved.version > current.version && saved.at <= at &&
+			!slices.ContainsFunc(saved.relays, func(target relay) bool { return !d.faults.losesMail(target, at, horizon) })
+	})
 }
 
 // isForwarding reports whether the addresses that were removed since old forward at the given time.

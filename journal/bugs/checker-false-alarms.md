@@ -49,3 +49,11 @@ event had the list. The checker then takes the copies from that address's drain 
 
 **Open.** On real processes, no event had a new list before the device replaced a record relay, because a kill had hidden the save, or two changes had merged. The checker then expects an update
 with the replacement's version, although the contacts have the same list (`scenarios/faults`, seeds 2027011015 and 2027011017; `TestKnownIssueRecordRelayReplacementAfterAnUnrecordedMoveCountsAsAChange`).
+
+## A drain that an interrupted move has redirected
+
+A contact moved from r0 to r2 and back, and crashed after she had redirected her first address's drain to her new one on r0. An update then waited there, in time, until r0 closed
+with her device still off. The checker counted her second move only from its publication, took the drain to lead to r2, and reported the update as never delivered. The product
+had no path: she had no address left, and the sender sends it again once she has one. A drain now counts as a path only if no saved list would lose the mail
+(`TestDrainMayLeadToAListThatIsOnlySaved`, `contact-returns-to-a-closing-relay.txt`). The same schedule without the crash had always passed.
+A second reader (a model) accepted the rule, and noted that it is wider than this case: it also excuses a delay until that relay's loss if the device never redirected the drain.
