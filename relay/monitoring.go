@@ -117,7 +117,8 @@ func (s *Server) checkHealth(ctx context.Context) error {
 
 func (s *Server) checkStore(ctx context.Context) error {
 	err := s.useServices(func(*services) error {
-		return s.store.Update(ctx, func(tx *store.Tx) error {
+		// An ordinary write would wait behind the backlog of a saturated relay, which still takes chat.
+		return s.store.UpdateUrgently(ctx, func(tx *store.Tx) error {
 			tx.Set(store.NewKey(tableHealthProbe), nil)
 			return tx.CheckSpace()
 		})

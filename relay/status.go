@@ -98,12 +98,14 @@ type Status struct {
 	LastBackupAt time.Time `json:"last_backup_at,omitzero"`
 	Version      string    `json:"version"`
 
-	// The next three are set only by GetFullStatus, which takes longer.
+	// The next four are set only by GetFullStatus, which takes longer.
 
 	// Problems says what needs the operator's attention.
 	Problems []string `json:"problems,omitempty"`
-	// Census is nil if no leader answers.
+	// Census is nil if no leader answers, or the leader has finished no census yet.
 	Census *Census `json:"census,omitempty"`
+	// IsCounting is true while a census has been running for over 5 s. Census is then the previous one.
+	IsCounting bool `json:"is_counting,omitempty"`
 	// Verdict is of interest only if Shutdown is set.
 	Verdict *Verdict `json:"verdict,omitempty"`
 

@@ -22,7 +22,7 @@ func (s Status) Summarize() (rows []SummaryRow) {
 		rows = append(rows, SummaryRow{label, fmt.Sprintf(format, arguments...), explanation})
 	}
 	add("Domain", "", "%s", s.Domain)
-	if s.IsServing || s.Census != nil {
+	if s.IsServing || s.IsCounting || s.Census != nil {
 		s.summarizeRelay(add)
 	}
 	switch {
@@ -71,6 +71,13 @@ func (s Status) summarizeRelay(add func(label, explanation, format string, argum
 			"%d messages; %d forwards are failing", census.UnforwardedMessages, census.FailingForwards)
 	} else {
 		add("Users remaining", "", "%d", s.RemainingUsers)
+	}
+	if s.IsCounting {
+		text := "in progress; ask again for the unfetched and unforwarded mail"
+		if s.Census != nil {
+			text = "in progress; the figures above are from " + website.FormatTime(s.Census.TakenAt)
+		}
+		add("Count of accounts", "It reads every account, which takes minutes on a large relay under load.", "%s", text)
 	}
 	add("Mail to old addresses", "Chat for draining, retired and dormant addresses.",
 		"%d in the last 24 hours, %d in all", s.RecentDrainedMessages, s.DrainedMessages)

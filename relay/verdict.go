@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -118,19 +120,38 @@ func (s *Server) GetFullStatus(ctx context.Context) (Status, error) {
 	return status, ctx.Err()
 }
 
-func (s *Server) getLeaderStatus(ctx context.Context, _ struct{}) (status Status, err error) {
-	err = s.useServices(func(set *services) error {
-		// Mail leaves the mailboxes for the queue, which readStatus reads last.
-		census, err := set.drains.GetCensus(ctx)
-		status.IsServing, status.Census = true, &Census{
+// getLeaderStatus waits for a long census only if nothing else keeps the relay from stopping.
+func (s *Server) getLeaderStatus(ctx context.Context, _ struct{}) (Status, error) {
+	status, err := s.readStatusWithCensus(ctx, healthTimeout)
+	if err == nil && status.IsCounting && status.needsCensusForVerdict(s.options.Clock.Now()) {
+		return s.readStatusWithCensus(ctx, math.MaxInt64)
+	}
+	return status, err
+}
+
+// needsCensusForVerdict reports whether a closing relay could be stopped after the most favourable census.
+func (s Status) needsCensusForVerdict(now time.Time) bool {
+	s.Census, s.IsCounting = &Census{DormantUsers: s.RemainingUsers}, false
+	return s.Shutdown != nil && s.computeVerdict(now).IsSafeToStop
+}
+
+func (s *Server) readStatusWithCensus(ctx context.Context, maxCensusDuration time.Duration) (status Status, err error) {
+	set, err := s.getServices()
+	if err != nil {
+		return status, err
+	}
+	// Mail leaves the mailboxes for the queue, which readStatus reads last.
+	census, isOutdated, censusErr := set.drains.GetCensusWithin(ctx, maxCensusDuration)
+	if status.IsServing, status.IsCounting = true, isOutdated; !census.TakenAt.IsZero() {
+		status.Census = &Census{
 			TakenAt: census.TakenAt, ActiveUsers: census.ActiveAccounts, DormantUsers: census.DormantAccounts, MovedUsers: census.MovedUsers,
 			UnfetchedMessages: census.UnfetchedMessages, UnfetchedMailboxes: census.UnfetchedAccounts,
 			UnforwardedMessages: census.UnforwardedMessages, FailingForwards: census.FailingForwards, FullMailboxes: census.FullMailboxes,
 			RefusedForwards: census.RefusedForwards, DormantMessages: census.DormantMessages, Awareness: census.Awareness,
 		}
-		return errors.Join(err, s.readStatus(ctx, set, &status))
-	})
-	return status, err
+	}
+	err = s.useServices(func(set *services) error { return s.readStatus(ctx, set, &status) })
+	return status, errors.Join(censusErr, err)
 }
 
 func (s *Server) addOperatorRoutes(mux *http.ServeMux) {
@@ -141,7 +162,10 @@ func (s *Server) addOperatorRoutes(mux *http.ServeMux) {
 
 func (s Status) computeVerdict(now time.Time) (verdict Verdict) {
 	census := s.Census
-	if census == nil {
+	if s.IsCounting {
+		verdict.Reasons = []string{"The accounts are still being counted."}
+		census = cmp.Or(census, &Census{})
+	} else if census == nil {
 		return Verdict{Reasons: []string{"The relay's figures are unknown while it is not serving."}}
 	}
 	addReason := func(count uint64, text string) {

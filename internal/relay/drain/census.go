@@ -3,6 +3,7 @@ package drain
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -12,13 +13,6 @@ import (
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
-)
-
-// A census is reused for censusReuseFactor times as long as it took, unless it took
-// less than cheapCensusDuration.
-const (
-	censusReuseFactor   = 50
-	cheapCensusDuration = 50 * time.Millisecond
 )
 
 // Stats counts drains.
@@ -118,27 +112,22 @@ type Census struct {
 	Arrivals      mailbox.Arrivals
 }
 
-// GetCensus reads every account, which takes seconds on a large relay. It reuses a
-// recent result, except for the Arrivals.
-func (s *Service) GetCensus(ctx context.Context) (census Census, err error) {
-	select {
-	case s.censusLock <- struct{}{}:
-		defer func() { <-s.censusLock }()
-	case <-ctx.Done():
-		return census, ctx.Err()
-	}
-	if start := time.Now(); !start.Before(s.censusExpires) {
-		if s.census, err = s.takeCensus(ctx); err != nil {
-			return census, err
-		}
-		if duration := time.Since(start); duration > cheapCensusDuration {
-			s.censusExpires = start.Add(censusReuseFactor * duration)
-		}
+// GetCensus reads every account, which takes seconds on a large relay, and minutes on a saturated one. It reuses
+// a recent result, except for the Arrivals. If ctx ends first, the count goes on for later calls.
+func (s *Service) GetCensus(ctx context.Context) (Census, error) {
+	census, _, err := s.GetCensusWithin(ctx, math.MaxInt64)
+	return census, err
+}
+
+// GetCensusWithin is GetCensus, unless the count takes longer than maxDuration. Then isOutdated is true,
+// and census is the previous result, or has a zero TakenAt.
+func (s *Service) GetCensusWithin(ctx context.Context, maxDuration time.Duration) (census Census, isOutdated bool, err error) {
+	if census, isOutdated, err = s.censuses.get(ctx, maxDuration, s.takeCensus); err != nil {
+		return census, false, err
 	}
 	stats, err := s.GetStats(ctx)
-	census = s.census
 	census.Arrivals = stats.Arrivals
-	return census, err
+	return census, isOutdated, err
 }
 
 func (s *Service) takeCensus(ctx context.Context) (Census, error) {

@@ -66,14 +66,12 @@ type Options struct {
 // They return an [*api.Error] for a request that they refuse, and return only
 // after their effect is durable.
 type Service struct {
-	options       Options
-	timers        *schedule.Schedule
-	retiresFrom   time.Time
-	prefetches    sync.Map // address.Address -> prefetchedMail
-	censusLock    chan struct{}
-	census        Census
-	censusExpires time.Time
-	wakeLossScan  chan struct{}
+	options      Options
+	timers       *schedule.Schedule
+	retiresFrom  time.Time
+	prefetches   sync.Map // address.Address -> prefetchedMail
+	censuses     censusCache
+	wakeLossScan chan struct{}
 	// These are nil without KeepCopies.
 	copies          account.Copies
 	wallClock       *clock.Clock
@@ -92,7 +90,7 @@ type Service struct {
 func New(options Options) *Service {
 	s := &Service{
 		options: options, routes: keytable.NewCache[route](int(min(cmp.Or(options.MemoryBytes, maxMemoryBytes), maxMemoryBytes))),
-		retiresFrom: options.Clock.Now().Add(options.Duration / startGraceDivisor), censusLock: make(chan struct{}, 1),
+		retiresFrom:  options.Clock.Now().Add(options.Duration / startGraceDivisor),
 		wakeLossScan: make(chan struct{}, 1),
 	}
 	s.NoteLoss() // The previous run may have ended before its scan.
