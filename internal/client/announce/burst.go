@@ -36,6 +36,12 @@ func computeDueTime(state *account.State, timers Timers) (dueAt time.Time) {
 	return dueAt
 }
 
+// MayContinueSiblingBurst reports whether the required version shares its release with an earlier one that another device may have uploaded.
+func (a *Account) MayContinueSiblingBurst(timers Timers) bool {
+	versions := a.ListRecentVersions(timers)
+	return a.State.HasSiblings() && len(versions) > 1 && !versions[1].DueAt.Before(versions[0].DueAt)
+}
+
 // ListRecentVersions returns the required version and then, newest first, those of which
 // a relay may still have an upload.
 func (a *Account) ListRecentVersions(timers Timers) []DueVersion {

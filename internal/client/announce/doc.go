@@ -49,7 +49,7 @@
 //     It does not ask if the contact has ever hidden their list, or the user hides from that relay.
 //   - Recipients that only a sibling knows are uploaded again, with their key packets and the
 //     new payload. A new version also skips the addresses that an earlier one of its burst has
-//     replaced.
+//     replaced. A device that could fetch no mail looks its contacts up instead.
 //   - Missing evidence starts no second set: a device whose holder is silent queries the
 //     delivery IDs before it uploads elsewhere. An hour after the release, the account record
 //     gets the delivered and the undelivered tags, and later those of the contacts who have

@@ -11,6 +11,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
@@ -50,11 +51,26 @@ func ListObligations(a *announce.Account) (obligations []Obligation) {
 		}
 		goal := ledger.DrainGoal{State: ledger.AddressActive, Request: api.DrainRequest{Version: a.State.RequiredVersion()}}
 		if mailbox.Draining {
-			goal = buildDrainGoal(a, mailbox.Address)
+			goal = buildDrainGoal(selectDrainAccount(a, mailbox.Address), mailbox.Address)
 		}
 		obligations = append(obligations, Obligation{mailbox.Credentials, goal, a.Progress.Drains[mailbox.Address], profile.AccountRequestTimeout})
 	}
 	return append(obligations, listEndedObligations(a)...)
+}
+
+// selectDrainAccount leaves out an unverified removal for an address that was draining before it. RepairList may
+// take the removed address back, and a drain that had dropped that target would send it all mail again.
+func selectDrainAccount(a *announce.Account, owner profile.Address) *announce.Account {
+	changes := a.State.Changes
+	index := slices.IndexFunc(changes, func(change account.Change) bool { return change.ID == a.Progress.UnverifiedChange })
+	if index < 1 || a.State.GetRelease().IsVerified || slices.ContainsFunc(changes[index:], func(change account.Change) bool { return len(change.Added) > 0 || change.Hides() }) {
+		return a
+	}
+	earlier := &account.State{Changes: changes[:index]}
+	if slices.Contains(earlier.ListAddresses(), owner) || a.Progress.Drains[owner].Version > earlier.RequiredVersion() {
+		return a
+	}
+	return &announce.Account{State: earlier, Progress: a.Progress}
 }
 
 func buildDrainGoal(a *announce.Account, owner profile.Address) ledger.DrainGoal {

@@ -6,6 +6,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/automove"
+	"example.org/vostok/internal/client/locate"
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -88,6 +89,10 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 	if err := refresh(); err != nil {
 		return types.ChangeResult{}, err
 	}
+	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+	if err != nil {
+		return types.ChangeResult{}, err
+	}
 	saved, err := save(ctx)
 	if err != nil {
 		return types.ChangeResult{}, err
@@ -99,6 +104,26 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 			return automove.RecordInfo(tx, created.Domain(), info, c.Clock.Now())
 		}))
 	}
-	err = c.reconcileChange(ctx, func() error { return saved.Announce(ctx) })
+	err = c.reconcileChange(ctx, func() error {
+		if !facts.HasWorkingRoute() {
+			c.LogFailure(ctx, "look up contacts", c.lookUpContactsInBurst(ctx))
+		}
+		return saved.Announce(ctx)
+	})
 	return c.confirmDrains(ctx, saved.GetResult(ctx, err)), nil
+}
+
+// lookUpContactsInBurst replaces the fetch for a change that may continue a sibling's burst. That sibling may have
+// uploaded a contact's new address, and its holder sends the older version there unless the newer one has that address too.
+func (c *Client) lookUpContactsInBurst(ctx context.Context) error {
+	a, err := c.Records.ReadAccount()
+	if err != nil || !a.MayContinueSiblingBurst(c.GetTimers()) {
+		return err
+	}
+	if err := c.Store.Update(ctx, locate.RequestAllLookups); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+	defer cancel()
+	return c.Lookups.Reconcile(ctx)
 }
