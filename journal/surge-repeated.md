@@ -11,3 +11,47 @@ and seven of 8 for the other 296 relays.
 
 A second question shares the cluster: how much memory and CPU time do tens of thousands of online movers need, and what fails first, when their relay
 dies without notice? A tenth of that event, on 12 machines, sizes the full run. One machine holds a hundredth.
+
+## First run: the code of the failed run's day
+
+At `56fe1e15`, seed 1, with CPU profiles on. It cost 177 core-hours, and no machine was lost. **It passed:** all 140,700,000 deliveries were audited,
+with no violation and no exemption.
+
+| | 36 machines, before deliveries had IDs | 36 machines, `56fe1e15` | 500 machines, `f0dd4230` |
+|---|---|---|---|
+| Deliveries per relay CPU-second | 17,535 | 13,307 | 7,850 |
+| Relay CPU-seconds: arrival, hold, release | 2,730, 880, 4,410 | 3,244, 1,334, 5,995 | 4,482, 1,520, 11,916 |
+| The fetch of all mailboxes | 8,082 | 5,749 | |
+| Record signature checks, millions | 1.7 | 4.4 | |
+| Fsyncs, millions | 1.5 | 2.3 | |
+
+So both mattered. On the same layout the newer code needs 2,550 CPU-seconds more, and the 500 machines with their slow leader added another 7,300.
+Each column is one run on different virtual machines, whose speed varies by up to a factor of 2, so the counts are firmer than the times.
+
+The last update arrived 20.6 minutes after the start. The limit is 17.5, and the last mover arrived 129 s late.
+Times are in seconds from the start of the phase, and shares are percent of the cores until 90% of the hosts had finished.
+
+| Phase | Half | 90% | Last | Machines | Computing | Of that, the relay | Network | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Setup | 120 | 157 | 191 | Users | 66 | 0 | 1 | 3 | 4 | 26 |
+| Arrival | 308 | 349 | 429 | Large relays | 20 | 11 | 3 | 0 | 9 | 69 |
+| | | | | Relays | 13 | 8 | 2 | 1 | 17 | 67 |
+| | | | | Users | 66 | 0 | 2 | 2 | 8 | 22 |
+| | | | | Host 26 (relay1.test) | 49 | 32 | 4 | 0 | 12 | 34 |
+| Hold | 420 | 420 | 420 | Large relays | 7 | 3 | 1 | 0 | 6 | 86 |
+| | | | | Relays | 7 | 3 | 2 | 1 | 12 | 79 |
+| | | | | Users | 11 | 0 | 1 | 1 | 9 | 79 |
+| Release | 485 | 486 | 486 | Large relays | 15 | 10 | 2 | 0 | 8 | 75 |
+| | | | | Relays | 16 | 10 | 2 | 1 | 17 | 63 |
+| | | | | Users | 14 | 0 | 1 | 1 | 9 | 75 |
+| | | | | Host 28 (relay2.test-node2) | 25 | 20 | 3 | 1 | 12 | 59 |
+| Settle | 8 | 14 | 24 | Large relays | 11 | 5 | 2 | 0 | 20 | 67 |
+| | | | | Relays | 14 | 8 | 2 | 0 | 21 | 63 |
+| | | | | Users | 25 | 0 | 1 | 5 | 15 | 54 |
+| Audit | 275 | 430 | 444 | Large relays | 19 | 10 | 3 | 0 | 12 | 66 |
+| | | | | Relays | 20 | 14 | 2 | 0 | 19 | 58 |
+| | | | | Users | 55 | 0 | 1 | 0 | 7 | 36 |
+| | | | | Host 28 (relay2.test-node2) | 41 | 31 | 3 | 0 | 5 | 51 |
+| Check | 75 | 97 | 110 | Users | 14 | 0 | 0 | 0 | 2 | 84 |
+
+No relay was saturated. The last to arrive were users on machines with 12 to 24% stolen time, whose client processes had been killed at 4:00.
