@@ -44,11 +44,15 @@ Seed 1421420 of `scenarios/faults` failed `no_repeats` for forced releases with 
 It now also records those of the new certificate. No rule changed, and this has no test of its own. It helps only if the audit
 misses the replacement, which we have not confirmed for that seed.
 
-**Open.** On real processes, a device was killed between the publication of an `address add` and its save, and a sibling's move removed that address before any
-event had the list. The checker then takes the copies from that address's drain for repeats (`scenarios/faults`, seed 2027010900; `TestKnownIssueDrainOfAnUnrecordedAddressCountsAsARepeat`).
+On real processes, a device was killed between the publication of an `address add` and its save, and a sibling's move removed that address before any
+event had the list. The checker took the copies from that address's drain for repeats (`scenarios/faults`, seed 2027010900). A device now records each list as a proposal
+before it publishes it (`TestDrainOfAnAddressThatWasOnlyProposedIsNoRepeat`).
 
-**Open.** On real processes, no event had a new list before the device replaced a record relay, because a kill had hidden the save, or two changes had merged. The checker then expects an update
-with the replacement's version, although the contacts have the same list (`scenarios/faults`, seeds 2027011015 and 2027011017; `TestKnownIssueRecordRelayReplacementAfterAnUnrecordedMoveCountsAsAChange`).
+On real processes, no event had a new list before the device replaced a record relay, because a kill had hidden the save, or two changes had merged. The checker then expected an update
+with the replacement's version, although the contacts had the same list (`scenarios/faults`, seeds 2027011015 and 2027011017). Proposals solved the first case
+(`TestRecordRelayReplacementAfterAProposedMoveIsNoChange`). The second returned in a starved run, as violations of reach and status: no device proposes a merged list. A device with
+siblings now also records its list before an upload (`TestHistoryHasTheVersionOfAMergedList`). Taking the version from the contacts' copies was rejected: the checker
+would trust what it is to judge. Polling the list, as in virtual time, can miss it when the device is starved.
 
 ## A drain that an interrupted move has redirected
 

@@ -110,6 +110,7 @@ const (
 	// ContactImported: a call that imports a contact has succeeded. Peer.
 	ContactImported
 	// ChangeProposed: the device is about to publish and save this list, which may never take effect.
+	// On real processes, a device with siblings also records its list in this way before each upload.
 	ChangeProposed
 	// AuditSkipped: the audit had no time left for the user.
 	AuditSkipped

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/observe"
+	"example.org/vostok/internal/sim/population"
 )
 
 // device is one open profile.
@@ -23,6 +25,8 @@ type device struct {
 	inspectsMail bool
 	// stopRunning ends client.Run, if it runs, and returns its error.
 	stopRunning func() error
+	// recordedVersion is that of the last list that ChangeSaved or recordUploadedList has recorded.
+	recordedVersion atomic.Uint32
 
 	mutex sync.Mutex
 	// ownList caches the user's current relay list.
@@ -50,6 +54,9 @@ func (h *Host) newDevice(id DeviceID, inspectsMail bool, openClient func(DeviceI
 		logger: h.logger.With("user", id.User, "device", id.Device), stopRunning: func() error { return nil },
 	}
 	recorder.AnnotateChat = d.annotateChat
+	if h.users.GetDeviceCount(id.User) > 1 {
+		recorder.OnUpload = d.recordUploadedList
+	}
 	timers := h.settings.Scenario.Timers
 	d.client, err = openClient(id, client.Options{
 		AutoMove:          h.getAutoMoveOptions(),
@@ -75,6 +82,14 @@ func (d *device) readOwnList() (cert.RelayList, error) {
 		return cert.RelayList{}, err
 	}
 	return certificate.RelayList(), nil
+}
+
+// recordUploadedList records the device's list as a proposal. No event of the client reports the merge of two devices'
+// changes, and a later replacement of a record relay would hide the version under which the contacts get that list.
+func (d *device) recordUploadedList() {
+	if list, err := d.readOwnList(); err == nil && list.Version != population.InitialVersion && d.recordedVersion.Swap(list.Version) != list.Version {
+		d.recorder.Record(observe.NewListEvent(history.ChangeProposed, list))
+	}
 }
 
 // getOwnList returns the user's list as this device knows it. A sibling can

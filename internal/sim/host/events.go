@@ -48,6 +48,7 @@ func (d *device) handleEvent(event client.Event) {
 			return
 		}
 	case client.ChangeSaved:
+		d.recordedVersion.Store(event.Version)
 		d.mutex.Lock()
 		d.ownList = cert.RelayList{Addresses: event.Addresses, Version: event.Version}
 		d.mutex.Unlock()

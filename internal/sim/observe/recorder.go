@@ -39,6 +39,8 @@ type Recorder struct {
 	IsMover bool
 	// AnnotateChat, if set, completes each ChatStored event of a received message.
 	AnnotateChat func(*history.Event, client.Message)
+	// OnUpload, if set, is called before each upload of updates.
+	OnUpload func()
 
 	hasUploaded atomic.Bool
 }

@@ -25,6 +25,9 @@ type transport struct {
 
 func (t *transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.Method == http.MethodPut && request.URL.Path == api.PathUploads {
+		if t.recorder.OnUpload != nil {
+			t.recorder.OnUpload()
+		}
 		if err := t.recordUpload(request); err != nil {
 			return nil, fmt.Errorf("inspect upload: %w", err)
 		}
