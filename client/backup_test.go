@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/testutil"
 )
 
 func TestBackupRestoresAWorkingDevice(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const text, passphrase = "a secret text", "correct horse"
 	f := startMoveFixture(t, 2)
 	original := f.createUser(0)

@@ -8,9 +8,11 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/testutil"
 )
 
 func TestFaultyRelayNeitherHangsAPassNorSuppressesTheUpdate(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, reply := range map[string]struct {
 		code int
 		body string

@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/vcard"
+	"example.org/vostok/internal/testutil"
 )
 
 // requireUpdateCount lets user fetch and upload before it counts the mail of contact.
@@ -33,6 +34,7 @@ func (f *moveFixture) requireUpdateCount(user *recordingDevice, contact staleCon
 }
 
 func TestSenderDuringTheDrainGetsTheListFromADeviceThatReturnsLater(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const day = 24 * time.Hour
 	f := startMoveFixture(t, 3)
 	user, sender := f.createUser(0), f.createStaleContact("sender@relay3.test")
@@ -93,6 +95,7 @@ func TestSenderToTheCurrentAddressIsEligibleAfterARetiredLocator(t *testing.T) {
 }
 
 func TestRestoredProfileFindsAMoveThatItHadFetchedBefore(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const passphrase = "correct horse"
 	f := startMoveFixture(t, 5)
 	mover := f.createUser(0)
@@ -115,6 +118,7 @@ func TestRestoredProfileFindsAMoveThatItHadFetchedBefore(t *testing.T) {
 }
 
 func TestContactsAtASharedAddressAreReachedWithinTheBudget(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for contactCount, expectedCount := range map[int]int{33: 1, 201: 2} {
 		t.Run(fmt.Sprint(contactCount), func(t *testing.T) {
 			payloads := map[string]bool{}

@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/format/locator"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/vcard"
+	"example.org/vostok/internal/testutil"
 )
 
 // syncUntil lets protocol time pass in steps, with a sync of every device in
@@ -43,6 +44,7 @@ func (d *recordingDevice) knowsAddressesOf(other *recordingDevice) bool {
 }
 
 func TestReachWhenTheOldRelayDiesAndAllItsUsersMove(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := startMoveFixture(t, 5)
 	var users []*recordingDevice
 	for range 4 {
@@ -107,6 +109,7 @@ func mentionsRecord(request *http.Request, key record.Key) bool {
 }
 
 func TestLookupsGoThroughTheOwnRelay(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := startMoveFixture(t, 5)
 	mover := f.createUser(0)
 	locatorKey := f.createContactOf(mover, 0).getLocatorKey()
@@ -141,6 +144,7 @@ func TestLookupsGoThroughTheOwnRelay(t *testing.T) {
 }
 
 func TestLookupsContinueWhileTheNextChangeIsHeld(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := startMoveFixture(t, 5)
 	mover := f.createUser(0)
 	contact := f.createContactOf(mover, 0)
@@ -167,6 +171,7 @@ func TestLookupsContinueWhileTheNextChangeIsHeld(t *testing.T) {
 }
 
 func TestRetiredLocatorHidesTheNewAddress(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := startMoveFixture(t, 5)
 	hiding := f.createUser(0)
 	blocked := f.createContactOf(hiding, 0)

@@ -16,10 +16,12 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/parallel"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestBudgetThreeChangesFor5200ContactsMakeOneSet(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const contactCount, eligibleCount = 5200, 5000
 	f := startMoveFixture(t, 4)
 	contacts := f.seedContacts(contactCount, 2)
@@ -286,6 +288,7 @@ func BenchmarkMove5000Contacts(b *testing.B) {
 }
 
 func TestReachSurvivesTheLossOfTheOutboxRelaysDisk(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, isReleased := range map[string]bool{"while held": false, "while a contact is pending": true} {
 		t.Run(name, func(t *testing.T) {
 			f := startMoveFixture(t, 3)

@@ -13,6 +13,7 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/testutil"
 )
 
 // Without the write, a sibling would not know of the upload and send a second set.
@@ -80,6 +81,7 @@ func isAccountRecordExchange(request *http.Request, ownDomains ...string) bool {
 
 // A record relay that hangs holds up every request that names it.
 func TestUploadDoesNotWaitForAHangingCopy(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := startMoveFixture(t, 5)
 	mover := f.createUser(0)
 	sibling := f.linkSibling(mover)

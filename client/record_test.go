@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -49,6 +50,7 @@ func (d *recordingDevice) hasAddresses(expected []client.Address) bool {
 }
 
 func TestBudgetFourDevicesChangingAtOnceMakeOneSet(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := startMoveFixture(t, 6)
 	devices := []*recordingDevice{f.createUser(0)}
 	contact := f.createContactOf(devices[0], 5)

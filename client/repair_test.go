@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/vcard"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -69,6 +70,7 @@ func TestStrangerGetsNoListAfterARetiredLocatorUntilTheUserReplies(t *testing.T)
 }
 
 func TestLateWriterGetsOneMoreUpdate(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const day = 24 * time.Hour
 	f := &moveFixture{t: t, Network: relaytest.Start(t, 3, relaytest.Options{

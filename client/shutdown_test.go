@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 )
 
@@ -48,6 +49,7 @@ func TestShutdownNoticeIsShownUntilWithdrawalOrMove(t *testing.T) {
 }
 
 func TestSuggestionsSpreadInProportionToFreeAccounts(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := startMoveFixture(t, 6)
 	user := f.createUser(0)
 	for index, limit := range map[int]int{1: 300, 2: 100, 3: 0} {

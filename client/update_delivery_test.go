@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/format/vcard"
 	"example.org/vostok/internal/relay/mailauth"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -121,6 +122,7 @@ func startMoveToStockContact(t *testing.T, hasAPI bool) (*moveFixture, *recordin
 }
 
 func TestBouncedUpdateIsSentAgain(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f, mover, contact := startMoveToStockContact(t, true)
 	for bounceCount := 1; bounceCount <= 2; bounceCount++ {
 		f.bounceMail(2, f.FetchMail(contact.login)[bounceCount-1], contact.Address)

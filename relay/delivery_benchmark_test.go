@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -49,12 +49,6 @@ func buildMeshUpload(source *rand.ChaCha8, domain string) envelope.Envelope {
 	return message
 }
 
-func measureProcessCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkMesh measures what waiting saves on the path from the queue to the mailbox, with
 // real links and disks. Run it with -benchtime 1x.
 func BenchmarkMesh(b *testing.B) {
@@ -76,9 +70,9 @@ func BenchmarkMesh(b *testing.B) {
 				relays.Restart(index)
 			}
 			runMesh(b, relays, 5*time.Second, 5*time.Second) // This opens the links.
-			countsBefore, cpuBefore := counter.GetAll(), measureProcessCPU()
+			countsBefore, cpuBefore := counter.GetAll(), testutil.MeasureCPUTime()
 			deliveryCount := runMesh(b, relays, waits.release, meshDuration)
-			b.ReportMetric(float64((measureProcessCPU()-cpuBefore).Microseconds())/deliveryCount, "CPU-µs/delivery")
+			b.ReportMetric(float64((testutil.MeasureCPUTime()-cpuBefore).Microseconds())/deliveryCount, "CPU-µs/delivery")
 			for _, name := range []string{"link_batches", "fsyncs"} {
 				b.ReportMetric(1000*float64(counter.GetAll()[name]-countsBefore[name])/deliveryCount, name+"/1000")
 			}

@@ -11,6 +11,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -26,6 +27,7 @@ func (n closingNetwork) deliverUpdate(version uint32) []byte {
 }
 
 func TestMinimalRelayKeepsUnfetchedUpdates(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, hasDevice := range map[string]bool{"with a linked device": true, "without one": false} {
 		t.Run(name, func(t *testing.T) {
 			n := startClosingNetwork(t, 40*day)

@@ -9,11 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestRestoredDeviceLearnsOfAShutdown(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const passphrase = "a long passphrase for the test"
 	relays := relaytest.Start(t, 1, relaytest.Options{})

@@ -22,6 +22,7 @@ import (
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -42,6 +43,7 @@ func seedAccounts(t *testing.T, relays *relaytest.Network, accountCount int) (lo
 }
 
 func TestShutdownClosesSignUpsAndTellsEveryAccountOnce(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	logins, directory := seedAccounts(t, relays, 512), relays.Config(0).Directory
@@ -136,6 +138,7 @@ func TestOperatorForwardDrainsAnAddress(t *testing.T) {
 
 // The subscribers fill several transactions of the mailing.
 func TestEverySubscriberGetsOneEncryptedNotice(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	logins, postmaster := seedAccounts(t, relays, 40), notice.Sender("relay1.test")

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -52,6 +53,7 @@ func isLeader(node *relay.Server) bool {
 }
 
 func TestThreeNodesShareAndRenewAnACMECertificate(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays := relaytest.Start(t, 1, relaytest.Options{TimeScale: 2000})
 	challenges := listenOnLoopback(t)
 	authority := startAuthority(t, 12*time.Second, challenges.Addr().(*net.TCPAddr).Port)

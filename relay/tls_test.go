@@ -28,6 +28,7 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -151,6 +152,7 @@ func TestACMECertificateServesAllPortsAndSurvivesRestart(t *testing.T) {
 }
 
 func TestACMECertificateIsRenewed(t *testing.T) {
+	testutil.SkipIfShort(t)
 	test := startACMETest(t, 6*time.Second)
 	test.waitForNewSerial(test.waitForNewSerial(""))
 }

@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/notice"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -34,6 +35,7 @@ func startRelaysWithReadFault(t *testing.T) (*relaytest.Network, *atomic.Value) 
 }
 
 func TestUnreadableMessageBlocksNoMailAndReturns(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, outcome := range []string{"readable", "drained", "minimized", "abandoned"} {
 		t.Run(outcome, func(t *testing.T) {
 			t.Parallel()
@@ -91,6 +93,7 @@ func TestUnreadableMessageBlocksNoMailAndReturns(t *testing.T) {
 }
 
 func TestLastFetchWaitsForAQuarantinedMessage(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	relays, unreadablePath := startRelaysWithReadFault(t)
 	createDevice := func() *client.Client {

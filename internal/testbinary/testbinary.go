@@ -19,7 +19,8 @@ func Run(m *testing.M, executable *string) {
 	directory, err := os.MkdirTemp("", "vostok-binary-")
 	if err == nil {
 		*executable = filepath.Join(directory, "vostok")
-		build := exec.Command("go", "build", "-buildvcs=false", "-o", *executable, "example.org/vostok/cmd/vostok")
+		// Without DWARF, linking takes half the time. Stack traces and profiles do not need it.
+		build := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", *executable, "example.org/vostok/cmd/vostok")
 		build.Env, build.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
 		if err = build.Run(); err == nil {
 			m.Run()

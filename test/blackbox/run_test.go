@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/internal/testutil"
 )
 
 var (
@@ -72,6 +73,7 @@ type run struct {
 }
 
 func forEachSeed(t *testing.T, test func(r *run)) {
+	testutil.SkipIfShort(t)
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { test(startRun(t, seed)) })
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 )
 
@@ -137,6 +138,7 @@ func runFlood(t testing.TB, kind flood, options floodOptions) (result measuremen
 var parallelFloods = make(chan struct{}, 2)
 
 func TestRelayServesOthersDuringEachFlood(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for _, kind := range floods {
 		t.Run(kind.name, func(t *testing.T) {
 			t.Parallel()

@@ -21,6 +21,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -112,6 +113,7 @@ func announceShutdown(t *testing.T, relays *relaytest.Network) {
 }
 
 func TestLandingPageInvitesUntilShutdown(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	open := openPage(t, relays, "landing", "https://relay1.test/")
 	open.requireTexts(`href="dcaccount:https://relay1.test/new"`, "vostok init relay1.test", "50 MiB", "https://delta.chat/download", "up to 60 days", "forwarded for 30 days")
@@ -128,6 +130,7 @@ func TestLandingPageInvitesUntilShutdown(t *testing.T) {
 }
 
 func TestDashboardShowsMovesAndDelays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays := relaytest.Start(t, 2, relaytest.Options{Configure: enableMonitoring})
 	moved, remaining, target := relays.CreateAccount(0), relays.CreateAccount(0), relays.CreateAccount(1)
 	announceShutdown(t, relays)
@@ -150,6 +153,7 @@ func TestDashboardShowsMovesAndDelays(t *testing.T) {
 }
 
 func TestLandingPageStatesSmallLimitsAndAnEarlyShutdown(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays := relaytest.Start(t, 1, relaytest.Options{Configure: func(config *relay.Config) {
 		config.Limits.MessageBytes, config.Retention.IdleAccount = 512<<10, relay.Duration(12*time.Hour)
 	}})

@@ -9,11 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestMovePageOffersTheSuggestedRelayUntilItIsUsed(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	login := relays.CreateAccount(0)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -44,6 +45,7 @@ func createDevice(t *testing.T, relays *relaytest.Network, index int) *client.Cl
 }
 
 func TestDashboardShowsUpdatesThatAreHeldForAStoppedRelay(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays := relaytest.Start(t, 3, relaytest.Options{Configure: enableMonitoring})
 	mover, contact := createDevice(t, relays, 1), createDevice(t, relays, 2)
 	card, err := contact.ExportContact()
@@ -75,6 +77,7 @@ func TestDashboardShowsUpdatesThatAreHeldForAStoppedRelay(t *testing.T) {
 }
 
 func TestDashboardReportsAForwardThatItsTargetRefuses(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays := relaytest.Start(t, 2, relaytest.Options{Configure: enableMonitoring})
 	owner, sender := relays.CreateAccount(0), relays.CreateAccount(1)
 	_, err := relays.Server(0).SetForward(t.Context(), relay.Forward{Address: owner.Address.String(), ForwardTo: []string{"mistyped@relay2.test"}})
@@ -89,6 +92,7 @@ func TestDashboardReportsAForwardThatItsTargetRefuses(t *testing.T) {
 }
 
 func TestMinimalRelaySaysThatItIsClosed(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays := relaytest.Start(t, 2, relaytest.Options{Configure: enableMonitoring})
 	relays.CreateAccount(0)
 	announceShutdown(t, relays)

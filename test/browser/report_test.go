@@ -11,11 +11,13 @@ import (
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/timeline"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestLandingPageStatesRetentionExactly(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays := relaytest.Start(t, 1, relaytest.Options{Configure: func(config *relay.Config) {
 		config.Retention.IdleAccount, config.Retention.Chat = relay.Duration(1000*24*time.Hour), relay.Duration(60*time.Hour)
 	}})
@@ -23,6 +25,7 @@ func TestLandingPageStatesRetentionExactly(t *testing.T) {
 }
 
 func TestSimulationReportNamesItsOriginExemptionsAndLastingFaults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	historyDirectory, directory := t.TempDir(), t.TempDir()
 	writer, err := history.Create(historyDirectory)
 	require.NoError(t, err)

@@ -21,6 +21,7 @@ import (
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/testbinary"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 )
 
@@ -45,13 +46,7 @@ func TestMain(m *testing.M) {
 
 func waitUntil(t testing.TB, attempt func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(20 * time.Millisecond) {
-		if err := attempt(); err == nil {
-			return
-		} else if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v: %v", waitTimeout, err)
-		}
-	}
+	testutil.WaitUntil(t, waitTimeout, 20*time.Millisecond, attempt)
 }
 
 // machine is the directory and the process of one node, or of the peer relay.
@@ -113,6 +108,7 @@ func (m *machine) configure(config *relay.Config) {
 
 // newLocalNetwork gives each machine an address in 127.0.0.0/8, and starts none.
 func newLocalNetwork(t testing.TB) *testNetwork {
+	testutil.SkipIfShort(t)
 	var hosts []string
 	prefix := fmt.Sprintf("127.%d.%d.", 1+rand.N(250), rand.N(250))
 	for index := range peerIndex + 1 {

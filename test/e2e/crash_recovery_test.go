@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -37,6 +38,7 @@ func (c *crashTest) createAccount(owner address.Address) api.Credentials {
 }
 
 func TestCrashDuringLookupStillReachesMovedContact(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runForEachPoint(t, []string{"client.lookup.after-merge", "client.announce.before-upload", "client.announce.after-upload"}, func(t *testing.T, point string) {
 		c := newCrashTest(t, point, crashTimeScale, nil)
 		alice, bob := createProfile(t, c.relays.NetworkFile(), "relay1.test"), createProfile(t, c.relays.NetworkFile(), "relay1.test")
@@ -59,6 +61,7 @@ func TestCrashDuringLookupStillReachesMovedContact(t *testing.T) {
 }
 
 func TestCrashDuringBacklogOrRetirementForwardsEachMessageOnce(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const messageCount = 140 // The backlog takes two batches.
 	runForEachPoint(t, []string{"relay.drain.between-backlog-batches", "relay.drain.after-retirement"}, func(t *testing.T, point string) {
 		c := newCrashTest(t, point, 1, func(config *relay.Config) { config.Retention.Drain = relay.Duration(time.Second) })

@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 )
 
@@ -51,6 +52,7 @@ func listCrashPoints() []string {
 }
 
 func TestCrashDuringMoveLosesAndRepeatsNothing(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// The cases mostly wait for timers, so more run at once than there are cores.
 	slots := make(chan struct{}, 8)
 	var cases sync.WaitGroup

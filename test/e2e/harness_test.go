@@ -20,6 +20,7 @@ import (
 
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/internal/testutil"
 )
 
 // waitTimeout bounds a wait that succeeds within seconds on a working system.
@@ -63,15 +64,7 @@ func runProgram(t *testing.T, path string, environment []string, arguments ...st
 // waitUntil repeats attempt until it returns nil.
 func waitUntil(t *testing.T, attempt func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(50 * time.Millisecond) {
-		err := attempt()
-		if err == nil {
-			return
-		}
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v: %v", waitTimeout, err)
-		}
-	}
+	testutil.WaitUntil(t, waitTimeout, 50*time.Millisecond, attempt)
 }
 
 // profile runs client commands on one profile directory.

@@ -16,11 +16,13 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestCrashDuringAMoveLinkForwardsEachMessageOnce(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runForEachPoint(t, []string{"relay.movelink.after-sign-up", "relay.movelink.after-selection", "relay.movelink.after-redemption"}, func(t *testing.T, point string) {
 		c := newCrashTest(t, point, 1, nil)
 		sender, old := c.createAccount("sender@relay1.test"), c.createAccount("user@relay1.test")

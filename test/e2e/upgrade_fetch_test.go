@@ -4,10 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/vostok/internal/testutil"
 )
 
 // Release e8142287 has no XVOSTOK BATCH.
 func TestFetchWorksIfOnlyTheClientOrTheRelayKnowsBatches(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, isRelayUpgraded := range map[string]bool{"current client": false, "current relay": true} {
 		t.Run(name, func(t *testing.T) {

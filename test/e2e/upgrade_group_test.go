@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"example.org/vostok/internal/testutil"
 )
 
 func (p *profile) listGroupHistory() (texts []string) {
@@ -17,6 +19,7 @@ func (p *profile) listGroupHistory() (texts []string) {
 }
 
 func TestGroupOfAnEarlierReleaseKeepsItsOrderRemovalsAndHiddenAddresses(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, earlier := range releases[1:] {
 		t.Run(earlier.commit, func(t *testing.T) {

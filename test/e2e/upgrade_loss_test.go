@@ -11,10 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testutil"
 )
 
 // The earlier release has seen both arrive, and neither has a delivery ID.
 func TestChatAndUpdateOfAnEarlierReleaseAreSentAgainAfterARestore(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, isBeforeUpgrade := range map[string]bool{"restore before the upgrade": true, "restore after the upgrade": false} {
 		t.Run(name, func(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 )
 
@@ -205,6 +206,7 @@ func (p *profile) describeContent() (lines []string) {
 }
 
 func TestNetworkOfAnEarlierReleaseContinuesAfterTheUpgrade(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, earlier := range releases {
 		t.Run(earlier.commit+"/killed", func(t *testing.T) { testUpgrade(startUpgradeTest(t, earlier), false) })
@@ -316,6 +318,7 @@ func testUpgrade(u *upgradeTest, isRestored bool) {
 }
 
 func TestUpgradeRepeatsNoFinishedChange(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, earlier := range releases {
 		t.Run(earlier.commit, func(t *testing.T) {

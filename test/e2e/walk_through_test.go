@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -66,6 +67,7 @@ func TestWalkThroughWorksAsWritten(t *testing.T) {
 }
 
 func TestReleasedEchobotWorksUnchangedAcrossAMove(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	program := filepath.Join(t.TempDir(), "echobot")
 	_, err := runProgram(t, "go", []string{"CGO_ENABLED=0"}, "build", "-buildvcs=false", "-o", program, "./testdata/8252bf8/echobot")

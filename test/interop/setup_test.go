@@ -16,12 +16,14 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/vcard"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
 // findProgram returns the absolute path of an external program.
 func findProgram(t *testing.T, name, variable string) string {
 	t.Helper()
+	testutil.SkipIfShort(t)
 	if configured := os.Getenv(variable); configured != "" {
 		path, err := exec.LookPath(configured)
 		if err != nil {

@@ -27,6 +27,7 @@ import (
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/internal/testnet/stock"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -49,6 +50,7 @@ func startMixedNetwork(t *testing.T) mixedNetwork {
 
 func startMixedNetworkWith(t *testing.T, options stock.Options) mixedNetwork {
 	t.Helper()
+	testutil.SkipIfShort(t)
 	if err := stock.CheckRequirements(); err != nil {
 		skipOutsideCI(t, err.Error())
 	}

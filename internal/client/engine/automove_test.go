@@ -24,6 +24,7 @@ import (
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -137,6 +138,7 @@ func makeSecondRelayStock(t *testing.T) relaytest.Options {
 
 // A refusal, or a notice that only one device has, can send the devices to different targets.
 func TestSimultaneousAutoMovesMakeOneChange(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		relayCount     int

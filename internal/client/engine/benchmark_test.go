@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +20,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/parallel"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -30,12 +30,6 @@ func listBenchmarkUsers(b *testing.B, count int) []certtest.User {
 		users[index] = certtest.NewUser(b, profile.Address(fmt.Sprintf("user%d@old.test", index)))
 	}
 	return users
-}
-
-func getProcessCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // BenchmarkApplyUpdates measures one update from its fetched bytes to the
@@ -51,11 +45,11 @@ func BenchmarkApplyUpdates(b *testing.B) {
 			}
 			b.ReportAllocs()
 			b.ResetTimer()
-			start := getProcessCPUTime(b)
+			start := testutil.MeasureCPUTime()
 			for batch := range slices.Chunk(updates, batchSize) {
 				d.receiveMail(batch...)
 			}
-			b.ReportMetric(float64((getProcessCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
+			b.ReportMetric(float64((testutil.MeasureCPUTime()-start).Microseconds())/float64(b.N), "cpu-µs/op")
 			appliedCount := 0
 			for _, event := range d.events {
 				if _, isUpdate := event.(types.ContactUpdated); isUpdate {

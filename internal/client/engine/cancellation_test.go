@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 )
 
@@ -27,6 +28,7 @@ func (d *testDevice) expectStates(expected ...types.MessageState) {
 }
 
 func TestRestoreSendsNoCancelledMessage(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, cancel := range map[string]func(*testDevice, types.Message) error{
 		"contact deleted": func(d *testDevice, message types.Message) error { return d.DeleteContact(message.Contact) },
@@ -59,6 +61,7 @@ func TestRestoreSendsNoCancelledMessage(t *testing.T) {
 }
 
 func TestCancelledMessageReachesSiblingsAsFailed(t *testing.T) {
+	testutil.SkipIfShort(t)
 	_, laptop, bob := startChat(t, 2)
 	phone, backup := laptop.linkSibling(), laptop.writeBackup()
 	laptop.sendDraft(types.Draft{Contact: bob.Fingerprint(), Text: "1", File: &types.File{Name: "a", Data: []byte("a")}})

@@ -22,6 +22,7 @@ import (
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/vcard"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -215,6 +216,7 @@ func TestRunTakesUpWorkOfAnotherProcess(t *testing.T) {
 }
 
 func TestRunReconnectsAndCoalescesAcknowledgements(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays, alice, bob := startChat(t, 2)
 	bob.startRun()
 	relays.Restart(1)

@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/vcard"
+	"example.org/vostok/internal/testutil"
 )
 
 var (
@@ -114,12 +115,12 @@ func BenchmarkCommands(b *testing.B) {
 // BenchmarkStoreMessage measures the CPU time of storing one message in its own transaction.
 func BenchmarkStoreMessage(b *testing.B) {
 	d, generateText := newOfflineDevice(b), newTextGenerator(rand.New(rand.NewPCG(1, 2)))
-	start := getProcessCPUTime(b)
+	start := testutil.MeasureCPUTime()
 	for b.Loop() {
 		require.NoError(b, d.Store.Update(b.Context(), func(tx *store.Tx) error {
 			_, _, err := tx.InsertMessage(store.Message{Contact: "A", MessageID: pgpmime.NewMessageID(), SentAt: time.Now(), StoredAt: time.Now(), Text: generateText()})
 			return err
 		}))
 	}
-	b.ReportMetric(float64((getProcessCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64((testutil.MeasureCPUTime()-start).Microseconds())/float64(b.N), "cpu-µs/op")
 }

@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/dsn"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 )
 
@@ -218,6 +219,7 @@ func TestResendToAHiddenAddressSharesNoIdentifierWithTheOriginal(t *testing.T) {
 }
 
 func TestNewAddressIsNotUsedToAskAboutEarlierDeliveries(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays, alice, _ := startChat(t, 3)
 	carol := createTestDevice(t, relays, 0)
 	alice.importDevice(carol)

@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -185,6 +186,7 @@ func TestRemovedDeviceStopsAndHoldsNoMail(t *testing.T) {
 }
 
 func TestDeviceThatSleepsPastTheDrainGetsAllMail(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, isSecondRelayLost := range map[string]bool{"forwarded": false, "new relay is lost too": true} {
 		t.Run(name, func(t *testing.T) {

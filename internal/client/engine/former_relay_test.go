@@ -14,12 +14,14 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
 
 // The backup is older than the move, so the restored relay has an active address that nobody fetches.
 func TestDeviceRetiresItsFormerAddressAgainAfterARestore(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const week = 7 * 24 * time.Hour
 	for name, isForgotten := range map[string]bool{"watched": false, "forgotten": true} {
@@ -111,6 +113,7 @@ func restartWithEmptyStore(t *testing.T, relays *relaytest.Network, relayIndex i
 }
 
 func TestDeviceThatMissedTheWholeDrainGivesALaterOwnerNoList(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, returning := range []string{"mover", "informed sibling", "uninformed sibling"} {
 		for firstCall, call := range map[string]func(*testDevice){

@@ -14,9 +14,11 @@ import (
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/testutil"
 )
 
 func TestGroupMessageFromHistoryMakesItsRecipientsSeen(t *testing.T) {
+	testutil.SkipIfShort(t)
 	group, _, bob, carol := startGroup(t)
 	laptop := bob.linkSibling()
 	syncInTurn(laptop, bob)

@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/testutil"
 )
 
 func (d *testDevice) sendDraft(draft types.Draft) {
@@ -84,6 +85,7 @@ func TestUndeliveredGroupMessageGoesOnlyToTheMemberWhoMoved(t *testing.T) {
 }
 
 func TestLargestFileArrivesIntact(t *testing.T) {
+	testutil.SkipIfShort(t)
 	_, alice, bob := startChat(t, 2)
 	data := make([]byte, chat.MaxFileSize+1)
 	_, err := rand.Read(data)

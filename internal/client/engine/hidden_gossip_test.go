@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/testutil"
 )
 
 // composeDelayedMail returns the mail that a group message would be now, for one recipient.
@@ -31,6 +32,7 @@ func (d *testDevice) composeDelayedMail(groupID string, recipient *testDevice, e
 }
 
 func TestGossipRevealsNoHiddenAddress(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, trigger := range []string{"restored device writes", "earlier message arrives", "mover adds a member", "blocked contact creates a group"} {
 		t.Run(trigger, func(t *testing.T) {
@@ -135,6 +137,7 @@ func (d *testDevice) expectIntroduction(groupID string, mover *testDevice) {
 }
 
 func TestMoverIntroducesThemselvesInALaterGroup(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, trigger := range []string{"creator lists the retired address", "mover adds an address", "mover moves again"} {
 		t.Run(trigger, func(t *testing.T) {
@@ -171,6 +174,7 @@ func TestMoverIntroducesThemselvesInALaterGroup(t *testing.T) {
 }
 
 func TestMoverIntroducesThemselvesToANewMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, trigger := range []string{"existing group", "new group", "newer list precedes the message"} {
 		t.Run(trigger, func(t *testing.T) {
@@ -241,6 +245,7 @@ func (d *testDevice) syncUntilStored(text string) {
 }
 
 func TestRemovalNoticeNamesNoHiddenAddress(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, hasUpdate := range map[string]bool{"update precedes the addition": true, "addition announces the retirement": false} {
 		t.Run(name, func(t *testing.T) {
@@ -318,6 +323,7 @@ func TestRemovalNoticeReplacesAStoredHiddenAddress(t *testing.T) {
 }
 
 func TestMoverIntroducesThemselvesToNobodyWhoMayBeExcluded(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, trigger := range []string{"blocked member", "deleted contact", "stranger's group"} {
 		t.Run(trigger, func(t *testing.T) {

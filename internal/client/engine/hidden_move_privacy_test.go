@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/locate"
 	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -214,6 +215,7 @@ func (d *testDevice) expectInboxToContain(texts ...string) {
 }
 
 func TestHiddenRelayCannotRecognizeTheNewAddress(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	t.Run("one device", func(t *testing.T) { testTwoHiddenMoves(t, false) })
 	t.Run("two devices", func(t *testing.T) { testTwoHiddenMoves(t, true) })
@@ -259,6 +261,7 @@ func testTwoHiddenMoves(t *testing.T, hasSibling bool) {
 
 // The new relay would contact it, which shows where the user has gone.
 func TestNewRelayIsNotAskedAboutAHiddenRelayWithoutContacts(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	t.Run("contact on another relay", func(t *testing.T) { testQueriedDomainsAfterAHiddenMove(t, false) })
 	t.Run("contact has left the hidden relay", func(t *testing.T) { testQueriedDomainsAfterAHiddenMove(t, true) })
@@ -331,6 +334,7 @@ func TestKnownIssueLookupNeedsTheHiddenRelay(t *testing.T) {
 }
 
 func TestBlockedContactCannotRecognizeTheNewAddress(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, hasEarlierDrain := range map[string]bool{"one move": false, "an earlier address drains": true} {
 		t.Run(name, func(t *testing.T) {

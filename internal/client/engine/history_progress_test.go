@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/testutil"
 )
 
 // limitedConnection fails once remainingBytes, which connections share, have been written.
@@ -65,6 +66,7 @@ func transferHistory(t *testing.T, messageCount, filesPerMessage, fileSize int, 
 }
 
 func TestHistoryContinuesAfterAFailedMail(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// Each message takes one mail, and each Sync can submit only one of those.
 	if messageCount := transferHistory(t, 3, 1, 2200<<10, 6<<20); messageCount != 3 {
 		t.Errorf("the sibling has %d messages, expected 3", messageCount)
@@ -72,6 +74,7 @@ func TestHistoryContinuesAfterAFailedMail(t *testing.T) {
 }
 
 func TestFragmentsContinueAfterAFailedMail(t *testing.T) {
+	testutil.SkipIfShort(t)
 	// The message takes two fragments, and each Sync can submit only one of those.
 	if messageCount := transferHistory(t, 1, 199, 30<<10, 9<<20); messageCount != 1 {
 		t.Errorf("the sibling has %d messages, expected 1", messageCount)

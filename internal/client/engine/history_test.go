@@ -13,10 +13,12 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 )
 
 func TestSiblingGetsHistoryPastTheLimitsOfOneMail(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	smallFiles := []pgpmime.Attachment{{FileName: "note", Data: []byte("note")}}
 	for name, fileLists := range map[string][][]pgpmime.Attachment{
@@ -34,6 +36,7 @@ func TestSiblingGetsHistoryPastTheLimitsOfOneMail(t *testing.T) {
 }
 
 func TestSiblingGetsHistoryPastTheSizeLimitOfTheRelay(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct{ limit, fileSize int }{
 		"above the size of a fragment": {9 << 20, 10 << 20},

@@ -10,10 +10,12 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/invitation"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
 func TestInviteLinkLastsUntilAnyDeviceWithdrawsIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		// change returns the device that answers afterwards.
@@ -57,6 +59,7 @@ func TestInviteLinkLastsUntilAnyDeviceWithdrawsIt(t *testing.T) {
 }
 
 func TestInviteLinkOutlivesItsRelayUnlessItIsWithdrawn(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, test := range map[string]struct {
 		move    func(*testDevice)
@@ -117,6 +120,7 @@ func TestStatusListsAJoinUntilTheInviterAnswers(t *testing.T) {
 }
 
 func TestWithdrawalOfALinkFailsUntilARestoreCannotUndoIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays, alice, _ := startChat(t, 2)
 	withdrawn, err := alice.GetInviteLink("")
 	require.NoError(t, err)

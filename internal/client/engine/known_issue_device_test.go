@@ -14,6 +14,7 @@ import (
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/testutil"
 )
 
 // The sibling shows the message before it can know of the block. Agreement would
@@ -34,6 +35,7 @@ func TestKnownIssueSiblingShowsMailThatFollowsAnOfflineBlock(t *testing.T) {
 
 // Clones of a machine are equal in all that a device can read, so nothing tells which one a restore means.
 func TestKnownIssueRestoreRemovesBothClonesOfAMachine(t *testing.T) {
+	testutil.SkipIfShort(t)
 	_, alice, bob := startChat(t, 2)
 	const location = "cloned machine"
 	bob.Options.Location = location

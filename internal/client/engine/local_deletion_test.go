@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client/types"
+	"example.org/vostok/internal/testutil"
 )
 
 func (d *testDevice) deleteFirstMessage() {
@@ -39,6 +40,7 @@ func TestLocalDeletionDoesNotReachARestoredDevice(t *testing.T) {
 }
 
 func TestHistoryRevivesNoPlaceholderThatWasDeletedEverywhere(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, deleteEverywhere := range map[string]func(bob, phone *testDevice){
 		"by its author":    func(bob, _ *testDevice) { bob.deleteFirstMessage() },

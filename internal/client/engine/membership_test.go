@@ -22,6 +22,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -91,6 +92,7 @@ func TestQueuedMessageSkipsWhomItMayNoLongerReach(t *testing.T) {
 }
 
 func TestGroupHidesARetiredListFromABlockedMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, leavesGroup := range []bool{false, true} {
 		t.Run(fmt.Sprint("leaves=", leavesGroup), func(t *testing.T) {

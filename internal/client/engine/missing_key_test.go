@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/testutil"
 )
 
 func (d *testDevice) addMemberWithoutKey(groupID string, member *testDevice) {
@@ -76,6 +77,7 @@ func TestSiblingSendsToAMemberWhomTheRelayHasDeferred(t *testing.T) {
 }
 
 func TestSiblingSendsNoExpiredMessageToAMemberWhoseKeyTheSenderLacked(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for absence, isExpected := range map[time.Duration]bool{time.Minute: true, 3 * time.Hour: false} {
 		t.Run(absence.String(), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/testutil"
 )
 
 // runComparison syncs both devices until a comparison, and the mail that it causes, has ended.
@@ -20,6 +21,7 @@ func runComparison(first, second *testDevice) {
 }
 
 func TestContactDeletionCoversMessagesThatTheDeviceLacked(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for syncCount := range 5 {
 		t.Run(fmt.Sprint("after ", syncCount, " steps of the comparison"), func(t *testing.T) {

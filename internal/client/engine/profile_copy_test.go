@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/testutil"
 )
 
 // copyProfile closes d, and opens its directory and a copy of that.
@@ -148,6 +149,7 @@ func (d *testDevice) expectRemoval(expected bool) {
 }
 
 func TestRestoreRemovesAnOriginalThatWasRolledBackSinceTheBackup(t *testing.T) {
+	testutil.SkipIfShort(t)
 	_, alice, bob := startChat(t, 2)
 	backup := bob.writeBackup()
 	lost, rolledBack := bob.copyProfile()
@@ -159,6 +161,7 @@ func TestRestoreRemovesAnOriginalThatWasRolledBackSinceTheBackup(t *testing.T) {
 }
 
 func TestRestoreOfABackupFromAfterASplitRemovesOnlyItsWriter(t *testing.T) {
+	testutil.SkipIfShort(t)
 	_, alice, bob := startChat(t, 2)
 	original, copied := bob.copyProfile()
 	alice.sendText(original, "1", types.MessageStateSubmitted)
@@ -191,6 +194,7 @@ func restoreBackupFromBeforeASplit(t *testing.T, isCopyFirst bool) (original, co
 }
 
 func TestRestoreRemovesTheBackupsWriterUnderEitherID(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, isCopyFirst := range map[string]bool{"same ID": false, "successor ID": true} {
 		t.Run(name, func(t *testing.T) {
@@ -201,6 +205,7 @@ func TestRestoreRemovesTheBackupsWriterUnderEitherID(t *testing.T) {
 }
 
 func TestRestoreKeepsASeparateCopyUnderEitherID(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, isCopyFirst := range map[string]bool{"successor ID": false, "same ID": true} {
 		t.Run(name, func(t *testing.T) {
@@ -214,6 +219,7 @@ func TestRestoreKeepsASeparateCopyUnderEitherID(t *testing.T) {
 }
 
 func TestRestoreRemovesTheCopyThatWroteTheBackup(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, isCopyFirst := range map[string]bool{"successor ID": false, "same ID": true} {
 		t.Run(name, func(t *testing.T) {
@@ -245,6 +251,7 @@ func TestRestoreRevivesNoRemovedCopy(t *testing.T) {
 }
 
 func TestRestoreRemovesTheSurvivorOfAMutualRemoval(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, isRolledBack := range map[string]bool{"same ID": false, "successor ID": true} {
 		t.Run(name, func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/testutil"
 )
 
 func TestOmissionByVostokRemovesNobody(t *testing.T) {
@@ -42,6 +43,7 @@ func TestOmissionByVostokRemovesNobody(t *testing.T) {
 }
 
 func TestRestoredCreatorLearnsAnOldRemoval(t *testing.T) {
+	testutil.SkipIfShort(t)
 	created, alice, bob, carol := startGroup(t)
 	backup := alice.writeBackup()
 	bob.requireGroup(bob.RemoveGroupMember(t.Context(), created.ID, carol.Fingerprint()))
@@ -82,6 +84,7 @@ func keepsRemovedMemberAfterAbsence(t *testing.T, deletesNotice, isSenderTheCrea
 }
 
 func TestAbsentMemberLearnsAnOldRemoval(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for name, deletesNotice := range map[string]bool{"any member": false, "creator without the notice": true} {
 		t.Run(name, func(t *testing.T) {
@@ -93,6 +96,7 @@ func TestAbsentMemberLearnsAnOldRemoval(t *testing.T) {
 }
 
 func TestDeletedNoticeHidesNoRemovalFromAnAbsentMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	if keepsRemovedMemberAfterAbsence(t, true, false) {
 		t.Error("the removed member is still listed")
 	}
@@ -123,6 +127,7 @@ func TestMessageWithoutReferencesExpelsNoMemberOfAQuietGroup(t *testing.T) {
 
 // The sender has blocked the remover, so its References end before the notice.
 func TestBlockedRemoverHidesNoRemovalFromAnAbsentMember(t *testing.T) {
+	testutil.SkipIfShort(t)
 	created, remover, bob, sender := startGroup(t)
 	removed := createTestDevice(t, remover.relays, 1)
 	remover.importDevice(removed)

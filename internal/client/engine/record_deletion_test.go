@@ -10,9 +10,11 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/testutil"
 )
 
 func TestDeletionInTheAccountRecordEndsWithAMessageOrANewDevice(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays, alice, bob := startChat(t, 2)
 	relays.Clock().Jump(time.Minute)
 	require.NoError(t, alice.Records.UpdateAccount(t.Context(), func(_ *store.Tx, stored *announce.Account, now time.Time) error {

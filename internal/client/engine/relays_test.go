@@ -14,6 +14,7 @@ import (
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -52,6 +53,7 @@ func startWithPartners(t *testing.T, relayCount int, partners ...string) (*relay
 }
 
 func TestBareMoveTriesEverySuggestionAndThenThePartners(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for refusalCount := 1; refusalCount <= 3; refusalCount++ {
 		t.Run(fmt.Sprint(refusalCount, " refusals"), func(t *testing.T) {

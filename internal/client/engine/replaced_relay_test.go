@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -153,6 +154,7 @@ func TestServerThatAcceptsAllMailHidesNoMove(t *testing.T) {
 }
 
 func TestAnotherServerFailsNoMessageThatWasRead(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays := startRelaysWithForeignServer(t, foreignSession{})
 	alice, bob := createTestDevice(t, relays, 0), createTestDevice(t, relays, 0)
 	alice.importDevice(bob)

@@ -15,9 +15,11 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/testutil"
 )
 
 func TestRestoredDeviceKeepsTheMailOfAContactWhoWasUnblockedSince(t *testing.T) {
+	testutil.SkipIfShort(t)
 	_, laptop, bob := startChat(t, 3)
 	laptop.moveTo(2)
 	bob.importDevice(laptop)
@@ -29,6 +31,7 @@ func TestRestoredDeviceKeepsTheMailOfAContactWhoWasUnblockedSince(t *testing.T) 
 }
 
 func TestHistoryBringsTheTimerOfADeletedContact(t *testing.T) {
+	testutil.SkipIfShort(t)
 	_, laptop, bob := startChat(t, 2)
 	backup, target := laptop.writeBackup(), types.Chat{Contact: bob.Fingerprint()}
 	require.NoError(t, errors.Join(laptop.SetTimer(t.Context(), target, time.Hour), laptop.DeleteContact(target.Contact)))
@@ -56,6 +59,7 @@ func TestRestoredDeviceShowsNoBlockedMailFromARelayWithoutCursors(t *testing.T) 
 }
 
 func TestMessageReplacesADiscardFromHistoryAfterAnUnblock(t *testing.T) {
+	testutil.SkipIfShort(t)
 	_, bob, laptop := startChat(t, 2)
 	laptop.importDevice(bob)
 	tablet, backup := laptop.linkSibling(), laptop.writeBackup()

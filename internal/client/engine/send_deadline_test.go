@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -101,6 +102,7 @@ func startStockWebServer(t *testing.T, file *network.File, authority *testnet.Au
 
 // Bob's relay has deleted the address that Alice writes to. Only her sibling learns his new one.
 func TestFastSiblingResendsUntilTheRelaysDeadline(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, isStock := range []bool{false, true} {
 		for delay, expected := range map[time.Duration]bool{0: true, 65 * time.Minute: false} {

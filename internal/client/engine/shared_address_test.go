@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/testutil"
 )
 
 // importOtherProgram imports a contact whose certificate has no locator, like one of Delta Chat.
@@ -43,6 +44,7 @@ func (d *testDevice) revealsAddress(groupID string, mover *testDevice) bool {
 }
 
 func TestAdditionGivesAnotherProgramOnlyASharedAddress(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for trigger, expected := range map[string]bool{
 		"mover has written": true, "mover has not written": false, "newcomer uses Vostok": false, "mover blocks a member": false,

@@ -17,9 +17,11 @@ import (
 	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/vcard"
+	"example.org/vostok/internal/testutil"
 )
 
 func TestRestoredProfileAdoptsTheNewerTimer(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays, alice, bob := startChat(t, 2)
 	require.NoError(t, alice.SetTimer(t.Context(), types.Chat{Contact: bob.Fingerprint()}, time.Hour))
 	syncInTurn(bob)
@@ -122,6 +124,7 @@ func TestBlockedMemberUndoesTheirRemoval(t *testing.T) {
 }
 
 func TestRestoreKeepsNoLinkThatMayBeWithdrawn(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, cause := range []string{"removal", "earlier schema", "removal by a sibling", "removal with a later sibling"} {
 		t.Run(cause, func(t *testing.T) {
@@ -215,6 +218,7 @@ func TestSiblingKeepsALinkThatWasMadeAfterARemoval(t *testing.T) {
 }
 
 func TestRestoreKeepsInviteLinksUnlessTheOriginalStays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	for _, keepsOriginal := range []bool{false, true} {
 		t.Run(fmt.Sprint("keepsOriginal ", keepsOriginal), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/testutil"
 )
 
 func TestTimerFollowsOnlyChanges(t *testing.T) {
@@ -69,6 +70,7 @@ func TestBlockedMemberTurnsOffTheTimerOfAGroup(t *testing.T) {
 }
 
 func TestRestoredProfileRestartsNoTimer(t *testing.T) {
+	testutil.SkipIfShort(t)
 	relays, bob, laptop := startChat(t, 2)
 	require.NoError(t, bob.SetTimer(t.Context(), types.Chat{Contact: laptop.Fingerprint()}, time.Hour))
 	laptop.linkSibling() // It makes the relay keep what the laptop acknowledges.

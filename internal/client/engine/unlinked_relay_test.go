@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/testnet"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -93,6 +94,7 @@ func (d *testDevice) expectSubmissionCount(expected int) {
 }
 
 func TestChatAndUpdatesToAnUnlinkedRelayCountAsDelivered(t *testing.T) {
+	testutil.SkipIfShort(t)
 	alice, bob, _ := startChatBehindProxies(t, false)
 	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	alice.syncUntilDelivery(types.DeliveryDelivered)

@@ -9,6 +9,7 @@ import (
 
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/testutil"
 )
 
 // clocks has the readings of the device's clock and of its relay's. The latter is zero while the device is offline.
@@ -238,6 +239,7 @@ func runModel(faults scenario, runCount int) (total outcome) {
 }
 
 func TestGroupsConvergeUnderReorderingWrongClocksAndQuietDays(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const runCount = 200
 	for faults, limit := range map[scenario]outcome{
 		{isSequential: true, hasWrongClocks: true}:                     {},

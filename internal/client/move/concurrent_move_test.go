@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/simtest"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -93,6 +94,7 @@ func TestDeliveryDuringTheFetchOfANewAddressNeedsNoUpload(t *testing.T) {
 }
 
 func TestFailoverRepeatsNoUpdate(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const siblings = network + "user alice old devices=2 offline\nuser dave new offline\n"
 	for name, text := range map[string]string{
 		"a sibling sends to the former address": siblings + "knows alice carol\n0s move alice new\n1m move carol second now\n" +
@@ -146,6 +148,7 @@ func TestStandbyKeepsAFormerAddressUntilItsSuccessorIsDelivered(t *testing.T) {
 
 // The relay second has lost dave's account, and defers the update until his next login.
 func TestLostAccountGetsTheUpdateWithin30Minutes(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, lastSteps := range map[string][]string{"offline mover": nil, "online mover": {"online alice"}} {
 		t.Run(name, func(t *testing.T) {
 			simtest.RunText(t, offlineMover+"user dave far offline\ncontacts alice dave\n", simtest.Options{Script: func(w *simtest.World) {

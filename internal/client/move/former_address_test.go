@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/engine"
 	"example.org/vostok/internal/simtest"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
 
@@ -78,6 +79,7 @@ func TestNewAddressIsNotUploadedAfterTheFormerOneWasSentTo(t *testing.T) {
 }
 
 func TestUpdateGoesToTheAddressThatTheDeviceKnows(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for name, steps := range map[string]string{
 		"learned during the hold":                "0s move alice new\n1m move carol second now\n4m sync alice\n5m destroy far\n1h sync bob",
 		"learned while the former relay is down": "0s move alice new\n10m kill far for=1h\n16m move carol second now\n18m sync alice",
@@ -87,6 +89,7 @@ func TestUpdateGoesToTheAddressThatTheDeviceKnows(t *testing.T) {
 }
 
 func TestHolderThatMissesANewAddressKeepsTheFormerOne(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const missedByHolder = withStandby + "1m move carol second now\n3m kill new for=2m\n4m online alice for=30s\n1h sync bob\n"
 	for name, fault := range map[string]string{"the other holder sends": "", "the other holder dies": "6m destroy old"} {
 		t.Run(name, func(t *testing.T) { runStrictly(t, missedByHolder+fault, simtest.Options{}) })
@@ -95,6 +98,7 @@ func TestHolderThatMissesANewAddressKeepsTheFormerOne(t *testing.T) {
 
 // The contact's former relay becomes silent at the release, and a further change comes before it counts as dead.
 func TestFurtherChangeDelaysNoRedirect(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const start = "user dave new\nknows alice dave\n0s move dave spare now\n1m move alice.0 second\n12m58s partition new for=29m\n"
 	for name, schedule := range map[string]string{
 		"one device":          network + "user alice old\n" + start + "21m add alice other",

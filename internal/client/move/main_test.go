@@ -6,4 +6,6 @@ import (
 	"example.org/vostok/internal/testshard"
 )
 
-func TestMain(m *testing.M) { testshard.Run(m) }
+func TestMain(m *testing.M) {
+	testshard.Run(m, "TestFourDevicesThreeChangesAndACrashAtEachPointCostOneSet", "TestGeneratedBurstsCostOneSet")
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/simtest"
+	"example.org/vostok/internal/testshard"
 )
 
 var (
@@ -96,7 +97,7 @@ func TestGeneratedBurstsCostOneSet(t *testing.T) {
 		"late return, no lease": {relayCount: 2, hasLateReturn: true},
 	} {
 		for seed := *modelFirstSeed; seed < *modelFirstSeed+*modelRunCount; seed++ {
-			t.Run(fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
+			testshard.RunSubtest(t, fmt.Sprintf("%s/%d", name, seed), func(t *testing.T) {
 				schedule := generateBurst(settings, seed)
 				t.Log("schedule:\n" + schedule)
 				requireNoExemption(t, simtest.RunText(t, schedule, simtest.Options{}))
@@ -114,7 +115,7 @@ func TestFourDevicesThreeChangesAndACrashAtEachPointCostOneSet(t *testing.T) {
 		"client.fetch.before-store", "client.fetch.after-store", "client.fetch.after-acknowledge",
 	}
 	for _, point := range slices.Concat(changeCrashPoints, otherPoints) {
-		t.Run(point, func(t *testing.T) {
+		testshard.RunSubtest(t, point, func(t *testing.T) {
 			var events bytes.Buffer
 			for device := range 4 {
 				result := runStrictly(t, schedule+fmt.Sprintf("30s crash alice.%d %s for=10s", device, point), simtest.Options{Output: &events})

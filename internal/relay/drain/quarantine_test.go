@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/testutil"
 )
 
 func (d *scriptedDrain) quarantineFirstMessage() {
@@ -79,6 +80,7 @@ func TestQuarantinedMailCountsAsAbsentUntilItIsReleasedAndForwarded(t *testing.T
 }
 
 func TestChatThatIsQuarantinedAtTheRetirementStaysUnforwarded(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.deliverChat("text")
 		d.quarantineFirstMessage()

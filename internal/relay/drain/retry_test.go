@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/testutil"
 )
 
 const (
@@ -153,6 +154,7 @@ func (d *scriptedDrain) requireForwardedAll(expected bool) {
 }
 
 func TestAllIsForwardedOnlyOnceEveryTargetHasConfirmedAllChat(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.requestDrain(firstTarget)
 		d.requireForwardedAll(true)

@@ -7,7 +7,6 @@ import (
 	"runtime"
 	"runtime/pprof"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -16,13 +15,8 @@ import (
 
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/testutil"
 )
-
-func measureProcessCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkRelease measures a large holder with its queue and store, from the end of the hold
 // to the transport, at the rate of a leader in the surge. In "outage", 30 domains are down for
@@ -58,7 +52,7 @@ func BenchmarkRelease(b *testing.B) {
 			var before, current runtime.MemStats
 			runtime.GC()
 			runtime.ReadMemStats(&before)
-			countsBefore, cpuBefore, peakHeap := counter.GetAll(), measureProcessCPU(), uint64(0)
+			countsBefore, cpuBefore, peakHeap := counter.GetAll(), testutil.MeasureCPUTime(), uint64(0)
 			for ; f.holder.GetStats() != (Stats{}); time.Sleep(time.Second) {
 				runtime.ReadMemStats(&current)
 				peakHeap = max(peakHeap, current.HeapAlloc)
@@ -68,7 +62,7 @@ func BenchmarkRelease(b *testing.B) {
 			}
 			uploadCount := float64(b.N)
 			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(float64((measureProcessCPU()-cpuBefore).Microseconds())/uploadCount/recipientCount, "CPU-µs/delivery")
+			b.ReportMetric(float64((testutil.MeasureCPUTime()-cpuBefore).Microseconds())/uploadCount/recipientCount, "CPU-µs/delivery")
 			b.ReportMetric(float64(current.Mallocs-before.Mallocs)/uploadCount, "allocations/upload")
 			b.ReportMetric(float64(current.TotalAlloc-before.TotalAlloc)/uploadCount, "allocated_bytes/upload")
 			b.ReportMetric(float64(peakHeap>>20), "peak-MiB")

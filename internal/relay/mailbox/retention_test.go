@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/testutil"
 )
 
 const day = 24 * time.Hour
@@ -96,6 +97,7 @@ func TestMailDoesNotExpireWhileReportingDeviceLacksIt(t *testing.T) {
 }
 
 func TestIdleAccountsAreDeletedAndNotReused(t *testing.T) {
+	testutil.SkipIfShort(t)
 	owners := []address.Address{alice}
 	for index := range 600 { // several pages
 		owners = append(owners, address.Address(fmt.Sprintf("user%d@%s", index, mailboxtest.Domain)))

@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/internal/timing"
 )
 
@@ -110,6 +111,7 @@ func TestDeferralsAndRefusalsOutlastAPowerLoss(t *testing.T) {
 }
 
 func TestHandoverOfChatAndOfAHoldersUpdateIsKeptFor26Weeks(t *testing.T) {
+	testutil.SkipIfShort(t)
 	runFixture(t, func(t *testing.T, f *fixture) {
 		f.useRemote(one, func(r *remote) { r.lacksMarks, r.isForeign = true, true })
 		f.modify(func() { f.replyCodes[bob] = 550 })

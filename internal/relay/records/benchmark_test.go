@@ -5,21 +5,13 @@ package records_test
 import (
 	"crypto/rand"
 	"errors"
-	"syscall"
 	"testing"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
-
-func measureCPUMicroseconds(b *testing.B) float64 {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return float64(usage.Utime.Nano()+usage.Stime.Nano()) / 1000
-}
 
 // BenchmarkMove measures the record work of one move: a new locator on three
 // record relays. The CPU time is that of the client and all four relays.
@@ -28,7 +20,7 @@ func BenchmarkMove(b *testing.B) {
 	login := relays.CreateAccount(0)
 	run := func(name string, send func(operations []api.RecordOperation) error) {
 		b.Run(name, func(b *testing.B) {
-			start := measureCPUMicroseconds(b)
+			start := testutil.MeasureCPUTime()
 			for b.Loop() {
 				var seed [32]byte
 				_, _ = rand.Read(seed[:])
@@ -42,7 +34,7 @@ func BenchmarkMove(b *testing.B) {
 					b.Fatal(err)
 				}
 			}
-			b.ReportMetric((measureCPUMicroseconds(b)-start)/float64(b.N), "cpu-µs/op")
+			b.ReportMetric(float64((testutil.MeasureCPUTime()-start).Microseconds())/float64(b.N), "cpu-µs/op")
 		})
 	}
 	exchange := func(operations []api.RecordOperation) error {

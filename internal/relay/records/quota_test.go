@@ -5,6 +5,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -28,6 +29,7 @@ func (f *fixture) writeRecord(login api.Credentials, seed [32]byte, sequence uin
 }
 
 func TestAccountsOfOneAddressStoreOnlyItsAllowance(t *testing.T) {
+	testutil.SkipIfShort(t)
 	f := newFixture(t, relaytest.Options{Configure: func(config *relay.Config) { config.Limits.ExemptNetworks = nil }})
 	const accountCount, accountLimit, clientLimit = 33, 4 << 20, 32 << 20
 	totalBytes := 0

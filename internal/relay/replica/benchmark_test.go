@@ -9,13 +9,13 @@ import (
 	"net"
 	"path/filepath"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/testutil"
 )
 
 // startOnDisk returns the leader's store of three nodes with default options.
@@ -53,22 +53,16 @@ func startOnDisk(b *testing.B) *store.Store {
 	return <-leaders
 }
 
-func measureCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for another first argument.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkRequest reports the CPU time of all three nodes for a request that reads
 // and then stores a blob. A size of 0 measures an idle second instead.
 func BenchmarkRequest(b *testing.B) {
 	for _, load := range []struct{ clientCount, size int }{{1, 0}, {1, 2 << 10}, {8, 2 << 10}, {8, 64 << 10}} {
 		b.Run(fmt.Sprintf("clients=%d/bytes=%d", load.clientCount, load.size), func(b *testing.B) {
 			database, data := startOnDisk(b), make([]byte, load.size)
-			startTime, requestCount := measureCPUTime(), 1500
+			startTime, requestCount := testutil.MeasureCPUTime(), 1500
 			if load.size == 0 {
 				time.Sleep(5 * time.Second)
-				b.ReportMetric(float64((measureCPUTime()-startTime).Microseconds())/5, "cpu-µs/s")
+				b.ReportMetric(float64((testutil.MeasureCPUTime()-startTime).Microseconds())/5, "cpu-µs/s")
 				return
 			}
 			var clients sync.WaitGroup
@@ -87,7 +81,7 @@ func BenchmarkRequest(b *testing.B) {
 				})
 			}
 			clients.Wait()
-			b.ReportMetric(float64((measureCPUTime()-startTime).Microseconds())/float64(requestCount), "cpu-µs/request")
+			b.ReportMetric(float64((testutil.MeasureCPUTime()-startTime).Microseconds())/float64(requestCount), "cpu-µs/request")
 		})
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/store/segment"
 	"example.org/vostok/internal/relay/store/storetest"
+	"example.org/vostok/internal/testutil"
 )
 
 // putBlobs adds count confirmed blobs to confirmed.
@@ -98,6 +99,7 @@ func (c *cluster) injectFault(id uint64, fault storetest.Fault, random *rand.Ran
 }
 
 func TestThreeNodesRepairEachKindOfDamage(t *testing.T) {
+	testutil.SkipIfShort(t)
 	sample := newCluster(t, nil)
 	fillCluster(sample)
 	for id := range sample.machines {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/testutil"
 )
 
 var (
@@ -93,6 +94,7 @@ func injectFault(c *cluster, kind int, id uint64, oldDisk *vfs.MemFS) (repair fu
 }
 
 func TestHistoryIsLinearizableUnderFaults(t *testing.T) {
+	testutil.SkipIfShort(t)
 	const clientCount, faultKindCount = 4, 6
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

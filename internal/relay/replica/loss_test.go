@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/testutil"
 )
 
 // requireLoss checks the leader's store. A recorded loss makes the relay skip the UIDs of the lost writes.
@@ -124,6 +125,7 @@ func TestReplaceBesideALeaderKeepsTheOnlyIntactCopy(t *testing.T) {
 }
 
 func TestReplaceOfTheLeaderFirstRepairsTheOthersFromIt(t *testing.T) {
+	testutil.SkipIfShort(t)
 	c := startCluster(t, useDefaultTicks)
 	confirmed := fillCluster(c)
 	replaced, first, second := c.waitUntilRedundant()

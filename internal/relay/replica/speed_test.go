@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/testutil"
 )
 
 const packetBytes = 1500
@@ -30,6 +31,7 @@ func TestLargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
 }
 
 func TestSlowLeaderHandsOver(t *testing.T) {
+	testutil.SkipIfShort(t)
 	c := startCluster(t, useDefaultTicks)
 	slow, other, _ := c.waitUntilRedundant()
 	c.limiters[slow].Store(rate.NewLimiter(80_000, packetBytes))

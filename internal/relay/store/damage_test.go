@@ -14,6 +14,7 @@ import (
 
 	"example.org/vostok/internal/relay/store/segment"
 	"example.org/vostok/internal/relay/store/storetest"
+	"example.org/vostok/internal/testutil"
 )
 
 var damageSeedCount = flag.Int("seed-count", 2, "the number of seeds for each fault of the damage test")
@@ -68,6 +69,7 @@ func countReadable(t *testing.T, s *Store, confirmed map[int][]byte) (count int)
 }
 
 func TestOneNodeLosesNothingSilently(t *testing.T) {
+	testutil.SkipIfShort(t)
 	var faults []storetest.Fault
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := vfs.NewMem()

@@ -15,9 +15,11 @@ import (
 
 	"example.org/vostok/internal/sim/peer"
 	"example.org/vostok/internal/sim/report"
+	"example.org/vostok/internal/testutil"
 )
 
 func TestHostOfRelaysResumesAfterItIsKilled(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const killedIndex = 3
 	overrides := []string{"timers.hold=10s", "chat.duration=60s", "chat.messages_per_second=1", "relays.replicated=[2]"}

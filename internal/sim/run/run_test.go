@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/sim/report"
 	"example.org/vostok/internal/sim/scenario"
 	"example.org/vostok/internal/testbinary"
+	"example.org/vostok/internal/testutil"
 )
 
 var executable string
@@ -66,6 +67,7 @@ func requireCompleteReport(t *testing.T, settings *scenario.Scenario, result *re
 }
 
 func TestSmokeScenario(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	settings, directory := loadScenario(t, "smoke"), t.TempDir()
 	var last Progress
@@ -106,6 +108,7 @@ func listLoopbackHosts(t *testing.T, count, firstIndex int) (hosts []peer.Addres
 }
 
 func TestHostsShareARunWithoutACoordinator(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	settings := loadScenario(t, "mixed", "hosts.relay_cores=1", "hosts.seed_horizon=1s", "audit.apply_share=0", "audit.apply_time=1h")
 	hosts, directory := listLoopbackHosts(t, 3, 1), t.TempDir()
@@ -156,6 +159,7 @@ func TestWorkDirectoryMustBeEmpty(t *testing.T) {
 }
 
 func TestEveryPairOfMoversChatsAfterSuddenDeath(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	settings := loadScenario(t, "sudden-death")
 	result, err := Run(t.Context(), settings, Options{Executable: executable})
@@ -167,6 +171,7 @@ func TestEveryPairOfMoversChatsAfterSuddenDeath(t *testing.T) {
 }
 
 func TestLostHostLeavesAVerdictOnTheOtherPairs(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	const lostIndex = 0
 	// Host 0 has relay 1, which the users leave, and it computes the rounds' results.
@@ -209,6 +214,7 @@ func TestLostHostLeavesAVerdictOnTheOtherPairs(t *testing.T) {
 }
 
 func TestPartitionCutsDevicesOff(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	settings := loadScenario(t, "smoke", "time_scale=10", "timers.hold=40s", "settle_timeout=30m", "network.round_trip=20ms", "chat.file_share=0.2", "chat.file_bytes=100000")
 	settings.Waves[0].NoticeAt.Duration = time.Millisecond
@@ -253,6 +259,7 @@ func TestInterruptedRunReplacesTheEarlierReport(t *testing.T) {
 }
 
 func TestFaultThatNeverFiresFailsTheRun(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	settings := loadScenario(t, "smoke")
 	// No simulated user exports a device.
@@ -275,6 +282,7 @@ func TestFaultThatNeverFiresFailsTheRun(t *testing.T) {
 }
 
 func TestFaultOfALeaderWaitsForAnElection(t *testing.T) {
+	testutil.SkipIfShort(t)
 	t.Parallel()
 	settings := loadScenario(t, "smoke", "relays.replicated=[5]", "time_scale=10", "timers.hold=40s", "settle_timeout=30m")
 	hitNode := func(kind scenario.FaultKind, node scenario.NodeRole, at, duration time.Duration) scenario.Fault {

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"example.org/vostok/internal/testutil"
 )
 
 const testSegmentBytes = 400
@@ -104,6 +106,7 @@ func TestDamageBeforeALaterWriteIsReportedWithoutTheHead(t *testing.T) {
 // Power fails before a random operation, also during the recovery itself, and
 // keeps a random part of the unsynced blocks.
 func TestRepeatedPowerLossKeepsConfirmedRecordsAndIsNoDamage(t *testing.T) {
+	testutil.SkipIfShort(t)
 	for seed := range uint64(100) {
 		random, disk, confirmedCount := rand.New(rand.NewPCG(seed, 0)), vfs.NewCrashableMem(), uint64(0)
 		for range 12 {

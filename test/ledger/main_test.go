@@ -1,0 +1,9 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"example.org/vostok/internal/testshard"
+)
+
+func TestMain(m *testing.M) { testshard.Run(m) }
