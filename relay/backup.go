@@ -80,7 +80,7 @@ func writeOfflineBackup(ctx context.Context, directory string, output io.Writer)
 		return err
 	}
 	if err = database.View(ctx, checkNoLoss); err == nil && !database.GetDisk().HasPreviousFormat() {
-		err = database.Update(ctx, mailbox.EnsureEpoch)
+		err = database.Update(ctx, mailbox.EnsureIncarnation)
 	}
 	if err == nil {
 		err = writeBackup(ctx, config, database.GetDisk(), output)
@@ -168,8 +168,8 @@ func writeBackup(ctx context.Context, config Config, disk *store.Disk, output io
 }
 
 // Restore verifies a backup and makes it a one-node relay in directory, which
-// must be empty or absent. The store begins a new epoch; see
-// [mailbox.BeginEpoch]. After an error, directory holds no relay.
+// must be empty or absent. The store begins a new incarnation; see
+// [mailbox.BeginIncarnation]. After an error, directory holds no relay.
 //
 // The UIDs continue above those of each earlier restore that had one of historyDirectories.
 func Restore(ctx context.Context, directory string, input io.Reader, historyDirectories ...string) (summary RestoreSummary, err error) {
@@ -219,7 +219,7 @@ func prepareRestoredStore(ctx context.Context, directory string, history restore
 	recordedSkip := history.loadUIDSkip(config.Domain)
 	// An empty position detaches the store from the cluster that it came from.
 	err = errors.Join(database.GetDisk().ResetLog(nil, 0, 0), database.Update(ctx, func(tx *store.Tx) (err error) {
-		uidSkip, err = mailbox.BeginEpochAfter(tx, recordedSkip)
+		uidSkip, err = mailbox.BeginIncarnationAfter(tx, recordedSkip)
 		return errors.Join(err, witness.MarkTakeover(tx))
 	}))
 	summary.IsRecorded = err == nil && history.saveUIDSkip(config.Domain, uidSkip)

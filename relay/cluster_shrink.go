@@ -140,7 +140,7 @@ func DetachWithOptions(ctx context.Context, directory string, options Options, n
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(database.Update(ctx, mailbox.BeginEpoch), database.Update(ctx, witness.MarkTakeover), database.Close()); err != nil {
+	if err := errors.Join(database.Update(ctx, mailbox.BeginIncarnation), database.Update(ctx, witness.MarkTakeover), database.Close()); err != nil {
 		return err
 	}
 	return removeMembership(config)

@@ -72,7 +72,7 @@ func (o Options) applyDefaults(config Config) Options {
 type Server struct {
 	config       Config
 	options      Options
-	certificates *certificate.Keeper
+	certificates *certificate.Manager
 	acme         *certificate.ACME // nil unless configured
 	tlsConfig    *tls.Config
 	signer       *mailauth.Signer

@@ -22,7 +22,7 @@ func (s *Server) buildReleaseServices(ctx context.Context, set *services) (err e
 	}
 	set.routes = append(set.routes, httpd.RecordAPI{Records: set.records}.ListRoutes()...)
 	set.holder, err = holder.New(ctx, holder.Options{
-		Domain: domain, Store: s.store, Queue: set.queue, Records: set.records, GetEpoch: set.mailboxes.GetEpoch,
+		Domain: domain, Store: s.store, Queue: set.queue, Records: set.records, GetIncarnation: set.mailboxes.GetIncarnation,
 		Clock: timeSource, ExpiryClock: set.expiryClock, Logger: logger, QueryDeliveries: deliveries.New(s.buildDeliveriesOptions(set)).Answer,
 	})
 	set.routes = append(set.routes, httpd.UploadAPI{Accounts: set.accounts, Holder: set.holder, Records: set.records, Gate: set.gate}.ListRoutes()...)

@@ -71,7 +71,7 @@ func (c *Config) copyUsableSettings(directory string) error {
 	if _, err := copied.loadSigner(); err != nil || copied.TLS.ACMEDirectory != "" {
 		return err
 	}
-	return copied.loadCertificateFiles(certificate.NewKeeper(certificate.Options{
+	return copied.loadCertificateFiles(certificate.NewManager(certificate.Options{
 		Domain: copied.Domain, SavedPath: copied.resolvePath(savedCertificateFileName), Logger: slog.New(slog.DiscardHandler),
 	}))
 }

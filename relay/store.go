@@ -95,7 +95,7 @@ func prepareStore(ctx context.Context, database *store.Store, domain string) err
 		if hasLoss, err := tx.TakeNewLoss(); err != nil || !hasLoss {
 			return err
 		}
-		return mailbox.BeginEpoch(tx)
+		return mailbox.BeginIncarnation(tx)
 	})
 }
 

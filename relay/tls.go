@@ -53,7 +53,7 @@ func (c TLSConfig) validate() error {
 
 // setUpTLS loads the certificate, and sets the configuration that uses it.
 func (s *Server) setUpTLS() (err error) {
-	s.certificates = certificate.NewKeeper(certificate.Options{
+	s.certificates = certificate.NewManager(certificate.Options{
 		Domain: s.config.Domain, Roots: s.options.Network.TLSConfig(s.config.Domain).RootCAs,
 		SavedPath: s.config.resolvePath(savedCertificateFileName), Logger: s.options.Logger,
 	})
@@ -65,10 +65,10 @@ func (s *Server) setUpTLS() (err error) {
 	return s.config.loadCertificateFiles(s.certificates)
 }
 
-// loadCertificateFiles offers the files to keeper, and returns an error if that then has no certificate.
-func (c *Config) loadCertificateFiles(keeper *certificate.Keeper) error {
-	if keeper.OfferFiles(c.resolvePath(c.TLS.CertificateFile), c.resolvePath(c.TLS.KeyFile)); keeper.GetPEM() == nil {
-		return fmt.Errorf("load tls.certificate_file and tls.key_file: %w", keeper.GetRefusal())
+// loadCertificateFiles offers the files to manager, and returns an error if that then has no certificate.
+func (c *Config) loadCertificateFiles(manager *certificate.Manager) error {
+	if manager.OfferFiles(c.resolvePath(c.TLS.CertificateFile), c.resolvePath(c.TLS.KeyFile)); manager.GetPEM() == nil {
+		return fmt.Errorf("load tls.certificate_file and tls.key_file: %w", manager.GetRefusal())
 	}
 	return nil
 }
@@ -138,7 +138,7 @@ func (s *Server) attachACME(ctx context.Context) func(context.Context) error {
 func (s *Server) newACME() (*certificate.ACME, error) {
 	settings := s.config.TLS
 	options := certificate.ACMEOptions{
-		Domain: s.config.Domain, Keeper: s.certificates, DirectoryURL: settings.ACMEDirectory, Email: settings.ACMEEmail, Clock: s.options.Clock, Logger: s.options.Logger,
+		Domain: s.config.Domain, Manager: s.certificates, DirectoryURL: settings.ACMEDirectory, Email: settings.ACMEEmail, Clock: s.options.Clock, Logger: s.options.Logger,
 		GetHTTPSAddress: func() *net.TCPAddr { return s.Addr(network.HTTPS).(*net.TCPAddr) },
 	}
 	if settings.ACMECAFile == "" {

@@ -72,5 +72,5 @@ func printSoakResult(w io.Writer, result run.SoakResult) {
 	}
 	printCounts("fault", result.FaultsFired)
 	printCounts("second set", result.SecondSets)
-	printCounts("excused", result.Exemptions)
+	printCounts("exemptions", result.Exemptions)
 }

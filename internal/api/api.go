@@ -77,9 +77,9 @@ type Info struct {
 	Time     time.Time       `json:"time"`
 	Limits   Limits          `json:"limits"`
 	Shutdown *ShutdownNotice `json:"shutdown,omitempty"`
-	// Epoch changes whenever the relay may have lost something that it had confirmed,
+	// Incarnation changes whenever the relay may have lost something that it had confirmed,
 	// as in a restore from a backup.
-	Epoch string `json:"epoch,omitempty"`
+	Incarnation string `json:"epoch,omitempty"`
 	// IsMailboxFull is set, in the answer to PUT PathAccount, if the account's mailbox
 	// has deferred mail since it last deleted any.
 	IsMailboxFull bool `json:"is_mailbox_full,omitempty"`

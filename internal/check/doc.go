@@ -41,7 +41,7 @@
 //
 // The fault of one node of three, a wrong clock and a fault of any other relay move no
 // deadline, except that a node which restarts is down until both peers answer. A lost disk does
-// not excuse what an online device should have fetched before. On real processes, a slow disk,
+// not exempt what an online device should have fetched before. On real processes, a slow disk,
 // lost replies, a one-way partition and added latency count as outages.
 //
 // The final phase without faults always runs in virtual time, and with audit.final_phase on

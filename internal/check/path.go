@@ -388,7 +388,7 @@ func (d *delivery) judge(actual time.Duration, due deadline) outcome {
 }
 
 // judgeDevice judges the time at which target stored the mail, or forever. A loss
-// excuses nothing that target should have fetched before it.
+// exempts nothing that target should have fetched before it.
 func (d *delivery) judgeDevice(target *device, stored time.Duration) (result outcome) {
 	if stored != forever {
 		stored = min(stored, d.end) // The audit runs the devices one after another.

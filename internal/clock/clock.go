@@ -51,7 +51,7 @@ type Clock struct {
 	readUptime    func() Uptime
 	// source is set in a clock from NewSteady, and start is then its first reading.
 	source *Clock
-	start  Mark
+	start  Reading
 
 	mutex  sync.Mutex
 	jumped chan struct{} // closed and replaced by every Jump and Step
@@ -88,7 +88,7 @@ func New(settings Settings) *Clock {
 // passes on c. It follows Jump, and ignores Step and any change of the system's
 // wall clock.
 func (c *Clock) NewSteady(start time.Time) *Clock {
-	return &Clock{scale: c.scale, source: c, start: Mark{start.Round(0).Add(-c.sumJumps()), time.Now()}}
+	return &Clock{scale: c.scale, source: c, start: Reading{start.Round(0).Add(-c.sumJumps()), time.Now()}}
 }
 
 // sumJumps returns the offset without the steps.
@@ -104,7 +104,7 @@ func (c *Clock) getSource() *Clock { return cmp.Or(c.source, c) }
 // Now returns the current time, without a monotonic reading.
 func (c *Clock) Now() time.Time {
 	if c.source != nil {
-		return c.start.reading.Add(c.MeasureElapsed(c.start) + c.source.sumJumps())
+		return c.start.wall.Add(c.MeasureElapsed(c.start) + c.source.sumJumps())
 	}
 	now := time.Now().Round(0)
 	if c.scale != 1 {
@@ -144,21 +144,21 @@ func (c *Clock) addOffset(duration, step time.Duration) {
 	c.jumped = make(chan struct{})
 }
 
-// Mark is a reading of a Clock together with one of the monotonic clock.
-type Mark struct{ reading, monotonic time.Time }
+// Reading is the time of a Clock together with that of the monotonic clock.
+type Reading struct{ wall, monotonic time.Time }
 
 // Mark returns the present, for MeasureElapsed and MeasureStep.
-func (c *Clock) Mark() Mark { return Mark{c.Now(), time.Now()} }
+func (c *Clock) Mark() Reading { return Reading{c.Now(), time.Now()} }
 
-// MeasureElapsed returns how far the clock has run since mark, without its steps.
-func (c *Clock) MeasureElapsed(mark Mark) time.Duration {
-	return time.Duration(float64(time.Since(mark.monotonic)) * c.scale)
+// MeasureElapsed returns how far the clock has run since reading, without its steps.
+func (c *Clock) MeasureElapsed(reading Reading) time.Duration {
+	return time.Duration(float64(time.Since(reading.monotonic)) * c.scale)
 }
 
-// MeasureStep returns by how much the clock was set forward since mark, or the
+// MeasureStep returns by how much the clock was set forward since reading, or the
 // device was suspended. It is negative if the clock was set back.
-func (c *Clock) MeasureStep(mark Mark) time.Duration {
-	return c.Now().Sub(mark.reading) - c.MeasureElapsed(mark)
+func (c *Clock) MeasureStep(reading Reading) time.Duration {
+	return c.Now().Sub(reading.wall) - c.MeasureElapsed(reading)
 }
 
 // Sleep waits until the clock has advanced by duration or is set back. It returns

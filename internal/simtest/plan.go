@@ -45,18 +45,18 @@ func newPlan(w *World, events []history.Event) *plan {
 		switch event.Kind {
 		case history.ChatSent:
 			sentTimes[event.Message] = event.At
-			p.addSighting(relation, event.At)
+			p.recordSeenTime(relation, event.At)
 		case history.ChatStored:
 			// Mail that waits in the mailbox counts, because a change fetches it first.
 			if sent, isKnown := sentTimes[event.Message]; isKnown && !slices.ContainsFunc(events, isFault) {
 				event.At = min(event.At, sent+deliveryTime)
 			}
-			p.addSighting(relation, event.At)
+			p.recordSeenTime(relation, event.At)
 		}
 	}
 	for _, command := range w.relationCommands {
 		if command.verb == "import" {
-			p.addSighting(command.pair, command.at)
+			p.recordSeenTime(command.pair, command.at)
 		} else {
 			p.isUndetermined[command.pair], p.isBlocked[command.pair] = true, true
 		}
@@ -90,7 +90,7 @@ func (d *device) recordRelation(verb string, peer *account) {
 	w.relationCommands = append(w.relationCommands, relationCommand{pair{d.account.index, peer.index}, verb, w.getElapsed()})
 }
 
-func (p *plan) addSighting(relation pair, at time.Duration) {
+func (p *plan) recordSeenTime(relation pair, at time.Duration) {
 	if since, isKnown := p.eligibleSince[relation]; relation.user != relation.peer && (!isKnown || at < since) {
 		p.eligibleSince[relation] = at
 	}

@@ -299,7 +299,7 @@ func checkNoRegression(h *history, v *verdict) {
 }
 
 // checkChat is the drain promise: most recipients move while they are written to. All
-// devices return, so no loss of a relay or its disk excuses a message.
+// devices return, so no loss of a relay or its disk exempts a message.
 func checkChat(h *history, v *verdict) {
 	for name, device := range h.Devices {
 		copyCounts := map[string]int{}

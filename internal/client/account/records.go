@@ -81,9 +81,9 @@ func (s *State) ReplaceRecordRelays(id api.ID, changeTime Timestamp, domains []s
 	return nil
 }
 
-// LocatorEpoch identifies the current locator record. It is empty until a
+// GetLocatorRotationID identifies the current locator record. It is empty until a
 // change retires the first one.
-func (s *State) LocatorEpoch() string {
+func (s *State) GetLocatorRotationID() string {
 	for _, change := range slices.Backward(s.Changes) {
 		if change.RetiresLocator {
 			return string(change.ID)

@@ -83,7 +83,7 @@ func (f Failure) computeRetry(timers Timers, now time.Time) time.Time {
 	return now.Add(min(max(outage/2, min(minRetryDelay, timers.minHold())), maxRetryDelay))
 }
 
-// Progress is what one device remembers between passes. Losing it costs
+// Progress is what one device remembers between reconciliations. Losing it costs
 // requests and time, never an update.
 type Progress struct {
 	// ClockOffset corrects the device's clock to the median of all clocks. The
@@ -172,10 +172,10 @@ func (a *Account) IsInBurst(timers Timers, now time.Time) bool {
 	return len(a.State.ListChangesSince(now.Add(-timers.withDefaults().burstWindow()))) > 0
 }
 
-// ComputeKeyEpoch identifies the tag secret and the keys of the release records. A
+// ComputeKeyRotationID identifies the tag secret and the keys of the release records. A
 // change that hides the list replaces them for the first burst after its own uploads
 // have expired: until then, its former holders must see that they are superseded.
-func (a *Account) ComputeKeyEpoch() string {
+func (a *Account) ComputeKeyRotationID() string {
 	burst := a.State.ListChangesSince(a.State.GetLatestListTime().Add(-2 * timing.Hold))
 	for _, change := range slices.Backward(a.State.Changes) {
 		if change.Hides() && len(burst) > 0 && burst[0].Time.Time().Sub(change.Time.Time()) > timing.UploadLifetime {

@@ -78,8 +78,8 @@ type Assessment struct {
 	// Domains has, in ascending order, those whose state decides about an open delivery.
 	Domains []string
 	// ReviewAt is when time alone changes such a decision, or zero.
-	ReviewAt time.Time
-	book     *Book
+	ReviewAt     time.Time
+	contactIndex *ContactIndex
 	// unresolved has the contacts whose delivery needs a query.
 	unresolved []*taggedContact
 	// pending has the addresses that the holders must have.
@@ -204,11 +204,11 @@ func (h holdings) describeFailure(target Target) (reason string, isRefused bool)
 	return "", false
 }
 
-// Assess returns what is owed to each contact of book, which must be tagged for the
-// present state of a. answers are those of the current pass, in the order of ListMailboxes.
-func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timers, now time.Time) *Assessment {
+// Assess returns what is owed to each contact of contactIndex, which must be tagged for the
+// present state of a. answers are those of the current reconciliation, in the order of ListMailboxes.
+func (e *Evidence) Assess(a *Account, contactIndex *ContactIndex, answers []Answer, timers Timers, now time.Time) *Assessment {
 	timers = timers.withDefaults()
-	result := &Assessment{book: book, View: View{Version: e.Version}, restarting: map[string]bool{}}
+	result := &Assessment{contactIndex: contactIndex, View: View{Version: e.Version}, restarting: map[string]bool{}}
 	all, domains := e.collectHoldings(&result.View, timers, now), map[string]bool{}
 	if e.HasOnlyStockRelays(a) {
 		// Without queries, a device sees only bounces, and the outages of the relays that it has left.
@@ -219,14 +219,14 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 		}
 	}
 	all.inFlight, all.isReleaseNear = e.listInFlightTags(all.held, timers, now), e.MayBeReleased(timers, now)
-	e.inheritReplacements(a, book, &all, answers, timers)
-	all.skip = all.skip.Subtract(book.unblocked).Subtract(e.listRevivedTags(book, all.skip))
-	all.skip = all.skip.Subtract(e.Excluded) // book.blocked has those that are still excluded.
-	all.skip = all.skip.Subtract(e.listTagsWithoutSuccessor(book, all))
-	result.replaced = all.replaced.Subtract(all.replaced.Subtract(all.skip)).Subtract(book.blocked)
-	result.lacksExclusion = e.lacksExclusion(a, book, all.held, answers)
-	isOwed, skip := e.buildOwedFilter(a, now), slices.Concat(book.blocked, all.skip)
-	for _, contact := range book.eligible {
+	e.inheritReplacements(a, contactIndex, &all, answers, timers)
+	all.skip = all.skip.Subtract(contactIndex.unblocked).Subtract(e.listRevivedTags(contactIndex, all.skip))
+	all.skip = all.skip.Subtract(e.Excluded) // contactIndex.blocked has those that are still excluded.
+	all.skip = all.skip.Subtract(e.listTagsWithoutSuccessor(contactIndex, all))
+	result.replaced = all.replaced.Subtract(all.replaced.Subtract(all.skip)).Subtract(contactIndex.blocked)
+	result.lacksExclusion = e.lacksExclusion(a, contactIndex, all.held, answers)
+	isOwed, skip := e.buildOwedFilter(a, now), slices.Concat(contactIndex.blocked, all.skip)
+	for _, contact := range contactIndex.eligible {
 		// A sibling has blocked a contact whose current addresses are all skipped.
 		if !isOwed(contact) || !slices.ContainsFunc(contact.current, func(target Target) bool { return !all.skip.Contains(target.Tag) }) {
 			continue
@@ -253,7 +253,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 		}
 	}
 	result.skip = release.NewTagSet(append(skip, result.replaced...))
-	result.LeftOutCount, result.ChunkCount = book.contactCount-len(result.Contacts), keyupdate.CountChunks(len(result.Contacts))
+	result.LeftOutCount, result.ChunkCount = contactIndex.contactCount-len(result.Contacts), keyupdate.CountChunks(len(result.Contacts))
 	e.setStage(result, a, answers, timers, now)
 
 	hash := sha256.New()
@@ -265,7 +265,7 @@ func (e *Evidence) Assess(a *Account, book *Book, answers []Answer, timers Timer
 	for _, contact := range result.unresolved {
 		hash.Write([]byte(contact.Fingerprint))
 	}
-	result.digest = hex.EncodeToString(hash.Sum(nil)[:12]) + digestTags(book.blocked)
+	result.digest = hex.EncodeToString(hash.Sum(nil)[:12]) + digestTags(contactIndex.blocked)
 	return result
 }
 
@@ -446,10 +446,10 @@ func (s *Assessment) NeedsQueries() bool { return len(s.unresolved) > 0 }
 // IsComplete reports whether nothing is pending or on its way.
 func (s *Assessment) IsComplete() bool { return s.Stage == StageServed && len(s.pending) == 0 }
 
-// Record stores in e and a what later passes and other devices need of assessment.
+// Record stores in e and a what later reconciliations and other devices need of assessment.
 func (e *Evidence) Record(a *Account, assessment *Assessment, now time.Time) {
 	a.Progress.Stage, a.Progress.StageVersion = assessment.Stage, e.Version
-	e.Excluded = e.Excluded.Union(assessment.book.blocked)
+	e.Excluded = e.Excluded.Union(assessment.contactIndex.blocked)
 	e.Unreached = map[cert.Fingerprint]time.Time{}
 	for _, contact := range assessment.Contacts {
 		if !contact.FailingSince.IsZero() {
@@ -484,7 +484,7 @@ func (e *Evidence) Record(a *Account, assessment *Assessment, now time.Time) {
 //
 // A summary may only count its deliveries. If the device has found fewer, the contacts that it
 // does not name as undelivered count as having got the version, until a query says otherwise.
-func (e *Evidence) UseSummary(a *Account, book *Book) {
+func (e *Evidence) UseSummary(a *Account, contactIndex *ContactIndex) {
 	summary := a.State.GetRelease().Summary
 	if summary == nil {
 		return
@@ -493,7 +493,7 @@ func (e *Evidence) UseSummary(a *Account, book *Book) {
 		return
 	}
 	var assumed []release.Tag
-	for _, contact := range book.eligible {
+	for _, contact := range contactIndex.eligible {
 		if !contact.hasTarget(func(target Target) bool { return summary.Undelivered.Contains(target.Tag) }) {
 			for _, target := range contact.current {
 				assumed = append(assumed, target.Tag)

@@ -50,7 +50,7 @@ func (e *Evidence) findOverdueVersion(a *Account, timers Timers, now time.Time) 
 	// After `move --now`, the further hold may end as early as the first would have. One update then serves both.
 	earlier = versions[index]
 	return earlier, e.HoldEnd.After(earlier.State.GetLatestListTime().Add(timers.Hold+timers.FailoverGrace)) &&
-		(&Account{State: earlier.State}).ComputeKeyEpoch() == a.ComputeKeyEpoch()
+		(&Account{State: earlier.State}).ComputeKeyRotationID() == a.ComputeKeyRotationID()
 }
 
 // ListFailoverQuestions asks whether the previous burst or a later version has arrived, once its failover is due and no holder of it

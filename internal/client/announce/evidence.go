@@ -48,7 +48,7 @@ type Evidence struct {
 	Bounces map[address.Address][]dsn.Recipient `json:"-"`
 	// Lookups has the contacts whom Track has asked to look up once. The caller stores them with the evidence.
 	Lookups []cert.Fingerprint `json:"-"`
-	// receipts are from the answers of this pass.
+	// receipts are from the answers of this reconciliation.
 	receipts []holderReceipts
 	// Excluded has the tags that this device has ever skipped as blocked or deleted.
 	Excluded release.TagSet `json:"excluded,omitempty"`
@@ -115,7 +115,7 @@ type Report struct {
 	IsUnsupported bool `json:"is_unsupported,omitempty"`
 }
 
-// Answer is the outcome of the requests to one relay in one pass.
+// Answer is the outcome of the requests to one relay in one reconciliation.
 type Answer struct {
 	Mailbox Mailbox
 	Uploads []api.UploadStatus
@@ -256,7 +256,7 @@ func (e *Evidence) MarkUnusable(contacts []keyupdate.Contact, skipped []keyupdat
 	}
 }
 
-// NeedsRequests reports whether a pass has to ask the relays. If it has not, next is
+// NeedsRequests reports whether a reconciliation has to ask the relays. If it has not, next is
 // when it has to, or zero.
 func (e *Evidence) NeedsRequests(a *Account, assessment *Assessment, timers Timers, now time.Time) (isNeeded bool, next time.Time) {
 	if e.Digest == assessment.digest && !isDue(e.NextCheck, now) && !now.Before(e.CheckedAt) {
@@ -270,7 +270,7 @@ func (e *Evidence) NeedsRequests(a *Account, assessment *Assessment, timers Time
 	return true, time.Time{}
 }
 
-// Finish records the end of a pass that asked the relays. failure is why something
+// Finish records the end of a reconciliation that asked the relays. failure is why something
 // could not be handed to a relay, or nil.
 func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, now time.Time) {
 	timers = timers.withDefaults()

@@ -11,9 +11,9 @@ func (c Contact) isExcluded() bool { return c.Blocked || c.IsDeleted }
 
 // lacksExclusion reports whether a holder can still send to a blocked or deleted contact.
 // held has the tags of the holders that answer or are still relied on.
-func (e *Evidence) lacksExclusion(a *Account, book *Book, held release.TagSet, answers []Answer) bool {
+func (e *Evidence) lacksExclusion(a *Account, contactIndex *ContactIndex, held release.TagSet, answers []Answer) bool {
 	olderHeld := e.ListOlderHeld(answers)
-	return slices.ContainsFunc(book.excluded, func(target Target) bool {
+	return slices.ContainsFunc(contactIndex.excluded, func(target Target) bool {
 		isPublished := false
 		for _, report := range e.Reports {
 			if report.Upload == nil {

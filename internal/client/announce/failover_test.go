@@ -43,7 +43,7 @@ func newFailover(t *testing.T, listed *api.UploadStatus, published SkipList) *fa
 }
 
 func (f *failover) planUploads(contacts ...Contact) Plan {
-	assessment := f.evidence.Assess(f.account, NewBook(contacts, failoverTagger, account.Release{}, firstMoveAt), f.answers, Timers{}, f.now)
+	assessment := f.evidence.Assess(f.account, NewContactIndex(contacts, failoverTagger, account.Release{}, firstMoveAt), f.answers, Timers{}, f.now)
 	return f.evidence.PlanUploads(f.account, assessment, f.answers, 0, Timers{}, f.now)
 }
 

@@ -79,12 +79,12 @@ func (s *Assessment) buildRedirects(missing release.TagSet) (redirects []api.Red
 
 // listRevivedTags returns the skipped addresses to which a contact has returned: the version was
 // uploaded for another of their addresses, which is not skipped.
-func (e *Evidence) listRevivedTags(book *Book, skip release.TagSet) release.TagSet {
+func (e *Evidence) listRevivedTags(contactIndex *ContactIndex, skip release.TagSet) release.TagSet {
 	var revived []release.Tag
 	wasUploaded := func(other Target) bool {
 		return !skip.Contains(other.Tag) && (e.Offered.Contains(other.Tag) || e.Delivered.Contains(other.Tag))
 	}
-	for _, contact := range book.eligible {
+	for _, contact := range contactIndex.eligible {
 		for _, target := range contact.current {
 			if skip.Contains(target.Tag) && contact.hasTarget(wasUploaded) {
 				revived = append(revived, target.Tag)
@@ -112,7 +112,7 @@ func (e *Evidence) listInFlightTags(held release.TagSet, timers Timers, now time
 
 // inheritReplacements adds to all what a sibling knew at an earlier version of the burst: that contacts have
 // left addresses which this device takes for current. Their successors are inherited too, so both would get the update.
-func (e *Evidence) inheritReplacements(a *Account, book *Book, all *holdings, answers []Answer, timers Timers) {
+func (e *Evidence) inheritReplacements(a *Account, contactIndex *ContactIndex, all *holdings, answers []Answer, timers Timers) {
 	var replaced release.TagSet
 	for _, answer := range answers {
 		for _, status := range answer.Uploads {
@@ -122,8 +122,8 @@ func (e *Evidence) inheritReplacements(a *Account, book *Book, all *holdings, an
 		}
 	}
 	var tags []release.Tag
-	for index := 0; index < len(book.eligible) && len(replaced) > 0; index++ {
-		contact := book.eligible[index]
+	for index := 0; index < len(contactIndex.eligible) && len(replaced) > 0; index++ {
+		contact := contactIndex.eligible[index]
 		hasReturned := slices.ContainsFunc(contact.former, func(former Target) bool { return all.inherited.Contains(former.Tag) })
 		for _, target := range contact.current {
 			if !hasReturned && replaced.Contains(target.Tag) {
@@ -137,10 +137,10 @@ func (e *Evidence) inheritReplacements(a *Account, book *Book, all *holdings, an
 
 // listTagsWithoutSuccessor returns the current addresses that a sibling has replaced with ones
 // that this device does not know, if too few unknown tags are held or delivered to cover them.
-func (e *Evidence) listTagsWithoutSuccessor(book *Book, all holdings) release.TagSet {
+func (e *Evidence) listTagsWithoutSuccessor(contactIndex *ContactIndex, all holdings) release.TagSet {
 	var tags []release.Tag
 	contactCount := 0
-	for _, contact := range book.eligible {
+	for _, contact := range contactIndex.eligible {
 		if !slices.ContainsFunc(contact.current, func(target Target) bool { return !all.replaced.Contains(target.Tag) }) {
 			for _, target := range contact.current {
 				tags = append(tags, target.Tag)
@@ -148,7 +148,7 @@ func (e *Evidence) listTagsWithoutSuccessor(book *Book, all holdings) release.Ta
 			contactCount++
 		}
 	}
-	if contactCount == 0 || len(all.held.Union(all.inherited).Union(e.Delivered).Subtract(book.known)) >= contactCount {
+	if contactCount == 0 || len(all.held.Union(all.inherited).Union(e.Delivered).Subtract(contactIndex.known)) >= contactCount {
 		return nil
 	}
 	return release.NewTagSet(tags)

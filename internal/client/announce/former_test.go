@@ -27,13 +27,13 @@ func TestContactWhoReturnsToASkippedAddressIsPending(t *testing.T) {
 		Version: evidence.Version, RecipientCount: 1, Skip: release.TagSet{first}, Held: release.TagSet{second},
 		Down: map[string]api.Duration{"b.test": api.Duration(timing.OutageThreshold)},
 	}}}, firstMoveAt)
-	assessment := evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
+	assessment := evidence.Assess(a, NewContactIndex([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
 	if pending := assessment.ListPendingTags(); !slices.Equal(pending, release.TagSet{first}) || !slices.Equal(assessment.skip, release.TagSet{second}) {
 		t.Errorf("%v is pending and %v skipped, expected %v and %v", pending, assessment.skip, first, second)
 	}
 
 	contact.Addresses, contact.FormerAddresses = append(contact.Addresses, contact.FormerAddresses...), nil
-	assessment = evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
+	assessment = evidence.Assess(a, NewContactIndex([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
 	if pending := assessment.ListPendingTags(); !pending.Contains(first) || len(assessment.skip) > 0 {
 		t.Errorf("with both addresses, %v is pending and %v skipped, expected both and none", pending, assessment.skip)
 	}
@@ -57,7 +57,7 @@ func TestReplacedAddressIsPendingOnceItsSuccessorIsLost(t *testing.T) {
 		evidence.Follow(a)
 		test.status.Version, test.status.Skip = evidence.Version, skip
 		evidence.ApplyAnswer(Answer{Mailbox: a.ListMailboxes()[0], Uploads: []api.UploadStatus{test.status}}, firstMoveAt)
-		assessment := evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
+		assessment := evidence.Assess(a, NewContactIndex([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
 		if isPending := len(assessment.pending) > 0; isPending != test.isPending || isPending == assessment.skip.Includes(skip) {
 			t.Errorf("%s: isPending is %t with the skipped tags %v, expected %t", name, isPending, assessment.skip, test.isPending)
 		}
@@ -85,7 +85,7 @@ func TestHeldAddressIsNotReplacedWhileAnyHolderCanSendToIt(t *testing.T) {
 		evidence.ApplyAnswer(Answer{Mailbox: a.ListMailboxes()[0], Uploads: []api.UploadStatus{{
 			Version: evidence.Version, RecipientCount: 1, Held: release.TagSet{tagger.ComputeTag("contact", "first@a.test")}, Down: test.down,
 		}}}, firstMoveAt)
-		assessment := evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
+		assessment := evidence.Assess(a, NewContactIndex([]Contact{contact}, tagger, account.Release{}, firstMoveAt), nil, Timers{}, firstMoveAt)
 		if isReplaced := len(assessment.pending) > 0; isReplaced != test.isReplaced {
 			t.Errorf("%s: isReplaced is %t, expected %t", name, isReplaced, test.isReplaced)
 		}
@@ -109,7 +109,7 @@ func TestLaterVersionOfABurstInheritsReplacedAddresses(t *testing.T) {
 			Version: evidence.Version - 61, RecipientCount: 1, Held: release.TagSet{second}, Skip: release.TagSet{first}, Replaced: release.TagSet{first},
 		}}}}
 		now := firstMoveAt.Add(time.Minute)
-		assessment := evidence.Assess(a, NewBook([]Contact{contact}, tagger, account.Release{}, firstMoveAt), answers, Timers{}, now)
+		assessment := evidence.Assess(a, NewContactIndex([]Contact{contact}, tagger, account.Release{}, firstMoveAt), answers, Timers{}, now)
 		if missing := evidence.PlanUploads(a, assessment, answers, timing.Hold, Timers{}, now).Steps[0].Missing; !slices.Equal(missing, release.TagSet{test.expected}) {
 			t.Errorf("%s: the upload has %v, expected %v", name, missing, test.expected)
 		}

@@ -30,11 +30,11 @@ func TestUpdateWithoutAnIDIsSentAgainOnlyAfterALoss(t *testing.T) {
 				status := api.UploadStatus{Version: m.evidence.Version, Delivered: m.evidence.Delivered, Receipts: map[string]api.Position{"relay0.test": {Epoch: 1, Sequence: test.holderSequence}}}
 				m.evidence.ApplyAnswer(Answer{Mailbox: m.account.ListMailboxes()[0], Uploads: []api.UploadStatus{status}}, m.input.Now)
 			}
-			m.runPass(t, nil)
+			m.reconcile(t, nil)
 
 			m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: m.input.Domains["relay0.test"].FollowLineage(test.lineage)}
-			_, questions, _ := m.runPass(t, nil)
-			assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
+			_, questions, _ := m.reconcile(t, nil)
+			assessment, _, _ := m.reconcile(t, m.answerAll(questions, api.DeliveryAbsent))
 			if pending := assessment.ListPendingTags(); len(questions) != test.pendingCount || len(pending) != test.pendingCount {
 				t.Errorf("%d questions and %d pending tags, expected %d of each", len(questions), len(pending), test.pendingCount)
 			}
@@ -48,8 +48,8 @@ func TestUpdateThatWasLostBeforeTheUpgradeIsSentAgain(t *testing.T) {
 		m := newTrackedMove(t, 2)
 		m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
 		m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 2}}.WithOrigin(uint64(firstMoveAt.Add(originOffset).Unix()))}
-		_, questions, _ := m.runPass(t, nil)
-		if assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent)); len(assessment.ListPendingTags()) != expectedCount {
+		_, questions, _ := m.reconcile(t, nil)
+		if assessment, _, _ := m.reconcile(t, m.answerAll(questions, api.DeliveryAbsent)); len(assessment.ListPendingTags()) != expectedCount {
 			t.Errorf("origin %v after the change: %d pending tags, expected %d", originOffset, len(assessment.ListPendingTags()), expectedCount)
 		}
 	}
@@ -60,12 +60,12 @@ func TestUpdateIsSentAgainAfterALossHoweverLateTheUpgrade(t *testing.T) {
 		m := newTrackedMove(t, 2)
 		m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
 		m.input.Now, m.input.Domains = firstMoveAt.Add(2*timing.UploadLifetime), ledger.Domains{}
-		if assessment, _, _ := m.runPass(t, nil); !slices.Contains(assessment.Domains, "relay0.test") {
+		if assessment, _, _ := m.reconcile(t, nil); !slices.Contains(assessment.Domains, "relay0.test") {
 			t.Fatalf("the first pass reads the lineages of %v, expected that of relay0.test", assessment.Domains)
 		}
 		m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 2}}.WithOrigin(uint64(firstMoveAt.Add(originOffset).Unix()))}
-		_, questions, _ := m.runPass(t, nil)
-		if assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent)); len(assessment.ListPendingTags()) != expectedCount {
+		_, questions, _ := m.reconcile(t, nil)
+		if assessment, _, _ := m.reconcile(t, m.answerAll(questions, api.DeliveryAbsent)); len(assessment.ListPendingTags()) != expectedCount {
 			t.Errorf("origin %v after the change: %d pending tags, expected %d", originOffset, len(assessment.ListPendingTags()), expectedCount)
 		}
 	}
@@ -79,8 +79,8 @@ func TestUpdateFollowsAContactOffADeadRelayHoweverLateTheUpgrade(t *testing.T) {
 	m.input.Domains = ledger.Domains{"relay0.test": {State: api.DomainDown}, "other.test": {State: api.DomainUp, Lineage: api.Lineage{{Epoch: 1}}}}
 	var assessment *Assessment
 	for range 3 { // The outage and the absence each have to last.
-		_, questions, _ := m.runPass(t, nil)
-		assessment, _, _ = m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
+		_, questions, _ := m.reconcile(t, nil)
+		assessment, _, _ = m.reconcile(t, m.answerAll(questions, api.DeliveryAbsent))
 		m.input.Now = m.input.Now.Add(time.Hour)
 	}
 	if pending := assessment.ListPendingTags(); len(pending) != 1 {

@@ -141,7 +141,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 			})
 		})
 		holdsSkipped = holdsSkipped || status != nil &&
-			slices.ContainsFunc(assessment.book.excluded, func(target Target) bool { return status.Held.Contains(target.getDeliveryTag()) })
+			slices.ContainsFunc(assessment.contactIndex.excluded, func(target Target) bool { return status.Held.Contains(target.getDeliveryTag()) })
 		isOutdated := status != nil && len(status.Held) > 0 && time.Duration(status.ReleaseIn) > hold+timers.uploadTime()
 		step.Mailbox, step.IsStandby = answer.Mailbox, index > 0
 		switch {
@@ -187,7 +187,7 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 	// An upload that has expired no longer shows whom it had, and one without recipients is not the set.
 	plan.IsAddition = e.IsConfirmed && len(e.Offered)+len(e.Delivered) > 0 && !a.HaveUploadsExpired(now) && !slices.ContainsFunc(missing, e.Offered.Contains)
 	plan.Recipients = assessment.ListRecipients(missing)
-	if slices.ContainsFunc(missing, func(tag release.Tag) bool { return !assessment.book.known.Contains(tag) }) {
+	if slices.ContainsFunc(missing, func(tag release.Tag) bool { return !assessment.contactIndex.known.Contains(tag) }) {
 		plan.Sources = sources
 	}
 	return plan
@@ -196,14 +196,14 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 // PlanFirstRelease returns the Revision, Skip and Replaced that the first upload of a version has, unless
 // holders report more to skip. That record precedes the upload, so it omits the contacts' former addresses
 // if a holder of an earlier version could discard them while no holder has their successors.
-func (a *Account) PlanFirstRelease(book *Book, timers Timers) Step {
+func (a *Account) PlanFirstRelease(contactIndex *ContactIndex, timers Timers) Step {
 	var first Assessment
 	if len(a.ListRecentVersions(timers)) == 1 {
-		for _, contact := range book.eligible {
-			first.replaceFormerAddresses(contact, nil, nil, release.MaxTags-len(book.blocked))
+		for _, contact := range contactIndex.eligible {
+			first.replaceFormerAddresses(contact, nil, nil, release.MaxTags-len(contactIndex.blocked))
 		}
 	}
-	skip := release.NewTagSet(slices.Concat(book.blocked, first.replaced))
+	skip := release.NewTagSet(slices.Concat(contactIndex.blocked, first.replaced))
 	skip = skip[:min(len(skip), release.MaxTags)]
 	return Step{Revision: uint32(len(skip)), Skip: skip, Replaced: release.NewTagSet(first.replaced)}
 }
@@ -249,7 +249,7 @@ func (e *Evidence) collectPending(a *Account, assessment *Assessment, answers []
 			if status.Version != e.Version && !e.isEarlierInBurst(status, timers) || a.State.IsHiddenFrom(answer.Mailbox.Address) {
 				continue
 			}
-			if unknown := status.Held.Subtract(assessment.book.known).Subtract(e.Delivered).Subtract(assessment.skip); len(unknown) > 0 {
+			if unknown := status.Held.Subtract(assessment.contactIndex.known).Subtract(e.Delivered).Subtract(assessment.skip); len(unknown) > 0 {
 				tags, sources = append(tags, unknown...), append(sources, Source{answer.Mailbox, status.Version})
 			}
 		}

@@ -46,18 +46,18 @@ type tracker struct {
 	downSince map[string]time.Time
 }
 
-// Track sets the counters of book, and applies the decision table to each contact who has got the
+// Track sets the counters of contactIndex, and applies the decision table to each contact who has got the
 // version. input has the fields that all contacts share, and answers the replies to ListQuestions.
-func (e *Evidence) Track(a *Account, book *Book, input ledger.Input, answers map[cert.Fingerprint]ledger.Answers) {
+func (e *Evidence) Track(a *Account, contactIndex *ContactIndex, input ledger.Input, answers map[cert.Fingerprint]ledger.Answers) {
 	shared := a.State.GetRelease()
 	e.LacksIDs = e.LacksIDs || shared.LacksIDs || !a.State.GetLastListChange().HasDeliveryIDs
-	book.setCounters(e)
+	contactIndex.setCounters(e)
 	isTracked := !e.HasOnlyStockRelays(a)
 	t := tracker{e, a, input, e.Closed.Union(shared.Closed), map[string]time.Time{}}
 	t.input.IsUpdate = true
 	deliveries := make(Deliveries, len(e.Deliveries))
 	var closed, absent []release.Tag
-	for _, contact := range book.eligible {
+	for _, contact := range contactIndex.eligible {
 		if contact.isTracked = false; !isTracked || len(contact.current) == 0 {
 			continue
 		}
@@ -85,7 +85,7 @@ func (e *Evidence) Track(a *Account, book *Book, input ledger.Input, answers map
 	e.Deliveries, e.DownSince, e.Closed = deliveries, t.downSince, e.Closed.Union(release.NewTagSet(closed))
 	if len(absent) > 0 {
 		e.Absent = e.Absent.Union(release.NewTagSet(absent))
-		book.setCounters(e)
+		contactIndex.setCounters(e)
 	}
 }
 
@@ -234,7 +234,7 @@ func (t *tracker) findReceipt(contact *taggedContact, target Target) (ledger.Rec
 
 // awaitRestart reports whether the relay of the receipt is down, and may only be restarting. That of a former
 // address gets timing.OutageThreshold, because its drain would repeat a resend. The device may not run again soon after a
-// forced pass, which therefore counts from the contact's move: a relay that had run since would have forwarded the update.
+// forced reconciliation, which therefore counts from the contact's move: a relay that had run since would have forwarded the update.
 func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery) (end time.Time, isRestarting bool) {
 	domain := delivery.Receipt.Address.Domain()
 	if t.input.Domains[domain].State != api.DomainDown || len(delivery.Resend.To) > 0 {
@@ -278,7 +278,7 @@ func (e *Evidence) ListQuestions(assessment *Assessment, key account.DeliveryKey
 		}
 	}
 	// A sibling may have reached a contact at an address that this device has missed.
-	unknown := e.Delivered.Subtract(assessment.book.known)
+	unknown := e.Delivered.Subtract(assessment.contactIndex.known)
 	for _, contact := range contacts {
 		notations := contact.readNotations()
 		for _, listed := range contact.current {
@@ -333,7 +333,7 @@ func (e *Evidence) PostponeLookups(assessment *Assessment) {
 			delete(e.Unreached, contact.Fingerprint)
 		}
 	}
-	for _, contact := range assessment.book.eligible {
+	for _, contact := range assessment.contactIndex.eligible {
 		if decision := &contact.decision; contact.isTracked && decision.Reason == "" && len(decision.SendTo) == 0 &&
 			!decision.AbsentSince.IsZero() && decision.Query.Count <= transitQueryCount {
 			delete(e.Unreached, contact.Fingerprint)

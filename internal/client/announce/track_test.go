@@ -41,15 +41,15 @@ func newTrackedMove(t testing.TB, contactCount int) *trackedMove {
 	}
 	status.Delivered = release.NewTagSet(status.Delivered)
 	m.evidence.ApplyAnswer(Answer{Mailbox: m.account.ListMailboxes()[0], Uploads: []api.UploadStatus{status}}, m.input.Now)
-	m.runPass(t, nil)
+	m.reconcile(t, nil)
 	return m
 }
 
-// runPass ends with the evidence as it would be loaded again, and returns the size of that.
-func (m *trackedMove) runPass(t testing.TB, answers map[cert.Fingerprint]ledger.Answers) (assessment *Assessment, questions []Question, byteCount int) {
-	book := NewBook(m.contacts, failoverTagger, m.account.State.GetRelease(), firstMoveAt)
-	m.evidence.Track(m.account, book, m.input, answers)
-	assessment = m.evidence.Assess(m.account, book, nil, Timers{}, m.input.Now)
+// reconcile ends with the evidence as it would be loaded again, and returns the size of that.
+func (m *trackedMove) reconcile(t testing.TB, answers map[cert.Fingerprint]ledger.Answers) (assessment *Assessment, questions []Question, byteCount int) {
+	contactIndex := NewContactIndex(m.contacts, failoverTagger, m.account.State.GetRelease(), firstMoveAt)
+	m.evidence.Track(m.account, contactIndex, m.input, answers)
+	assessment = m.evidence.Assess(m.account, contactIndex, nil, Timers{}, m.input.Now)
 	questions = m.evidence.ListQuestions(assessment, account.DeliveryKey{}, m.input.Domains, false)
 	encoded, err := json.Marshal(m.evidence)
 	if m.evidence = new(Evidence); err != nil || json.Unmarshal(encoded, m.evidence) != nil {
@@ -68,7 +68,7 @@ func (m *trackedMove) answerAll(questions []Question, status api.DeliveryStatus)
 
 func TestReceiptsOf5000ContactsNeedLittleSpaceAndNoQuery(t *testing.T) {
 	m := newTrackedMove(t, keyupdate.MaxContacts)
-	if assessment, questions, byteCount := m.runPass(t, nil); byteCount > 100<<10 || len(questions) > 0 || !assessment.IsComplete() {
+	if assessment, questions, byteCount := m.reconcile(t, nil); byteCount > 100<<10 || len(questions) > 0 || !assessment.IsComplete() {
 		t.Errorf("%d bytes, %d questions and the stage %s, expected at most 100 KiB, none and served", byteCount, len(questions), assessment.Stage)
 	}
 }
@@ -86,11 +86,11 @@ func TestOnlyALineageThatLacksAReceiptCausesAQuery(t *testing.T) {
 	} {
 		m := newTrackedMove(t, 2)
 		m.input.Domains["relay0.test"] = test.domain
-		if assessment, _, _ := m.runPass(t, nil); assessment.Contacts[0].State != ContactReached {
+		if assessment, _, _ := m.reconcile(t, nil); assessment.Contacts[0].State != ContactReached {
 			t.Errorf("%s: the contact is %s at once, expected reached", name, assessment.Contacts[0].State)
 		}
 		m.input.Now = m.input.Now.Add(restartTimeout)
-		assessment, questions, _ := m.runPass(t, nil)
+		assessment, questions, _ := m.reconcile(t, nil)
 		if state := assessment.Contacts[0].State; len(questions) != test.questionCount || state != test.state || len(assessment.pending) > 0 {
 			t.Errorf("%s: %d questions, the state %s and %d pending contacts, expected %d, %s and none", name, len(questions), state, len(assessment.pending), test.questionCount, test.state)
 		}
@@ -102,9 +102,9 @@ func TestSiblingsRepeatAnAbsentUpdateUnderOneTag(t *testing.T) {
 	for range 2 {
 		m := newTrackedMove(t, 2)
 		m.input.Domains["relay0.test"] = ledger.Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 2}}}
-		_, questions, _ := m.runPass(t, nil)
-		m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
-		assessment, _, _ := m.runPass(t, nil)
+		_, questions, _ := m.reconcile(t, nil)
+		m.reconcile(t, m.answerAll(questions, api.DeliveryAbsent))
+		assessment, _, _ := m.reconcile(t, nil)
 		pending := assessment.ListPendingTags()
 		if tags = append(tags, pending); len(pending) != 1 || m.evidence.Delivered.Contains(pending[0]) || pending[0] != tags[0][0] {
 			t.Fatalf("the pending tags are %v, expected one new tag that is the same on each device", tags)
@@ -117,11 +117,11 @@ func TestFetchedUpdateIsClosedForSiblings(t *testing.T) {
 	m.account.State.PutDevice(account.Device{ID: "first-device"})
 	m.account.State.PutDevice(account.Device{ID: "second-device"})
 	m.input.Now = m.input.Now.Add(16 * 24 * time.Hour)
-	_, questions, _ := m.runPass(t, nil)
-	assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryFetched))
+	_, questions, _ := m.reconcile(t, nil)
+	assessment, _, _ := m.reconcile(t, m.answerAll(questions, api.DeliveryFetched))
 	m.evidence.Record(m.account, assessment, m.input.Now)
 	m.evidence, m.input.Domains = &Evidence{Version: m.evidence.Version, HoldEnd: m.evidence.HoldEnd}, nil
-	if assessment, questions, _ := m.runPass(t, nil); len(assessment.Contacts) != 2 || !assessment.IsComplete() || len(questions)+len(assessment.Domains) > 0 {
+	if assessment, questions, _ := m.reconcile(t, nil); len(assessment.Contacts) != 2 || !assessment.IsComplete() || len(questions)+len(assessment.Domains) > 0 {
 		t.Errorf("a sibling has the stage %s, %d questions and the domains %v, expected served and none", assessment.Stage, len(questions), assessment.Domains)
 	}
 }
@@ -131,7 +131,7 @@ func TestUpdateOfAnEarlierReleaseIsNeverQueried(t *testing.T) {
 	m.account.State.Changes[1].HasDeliveryIDs, m.evidence.Deliveries = false, nil
 	for day := range 40 {
 		m.input.Now = m.input.Now.Add(24 * time.Hour)
-		if assessment, questions, _ := m.runPass(t, nil); len(questions) > 0 || !assessment.IsComplete() {
+		if assessment, questions, _ := m.reconcile(t, nil); len(questions) > 0 || !assessment.IsComplete() {
 			t.Fatalf("on day %d there are %d questions and the stage %s", day, len(questions), assessment.Stage)
 		}
 	}
@@ -140,11 +140,11 @@ func TestUpdateOfAnEarlierReleaseIsNeverQueried(t *testing.T) {
 	}
 }
 
-// BenchmarkPassOf5000Contacts is what each change of a contact costs while updates are open, without the profile.
-func BenchmarkPassOf5000Contacts(b *testing.B) {
+// BenchmarkReconciliationOf5000Contacts is what each change of a contact costs while updates are open, without the profile.
+func BenchmarkReconciliationOf5000Contacts(b *testing.B) {
 	m := newTrackedMove(b, keyupdate.MaxContacts)
 	for b.Loop() {
-		_, _, byteCount := m.runPass(b, nil)
+		_, _, byteCount := m.reconcile(b, nil)
 		b.ReportMetric(float64(byteCount), "state_bytes")
 	}
 }
@@ -157,7 +157,7 @@ func TestFormerAddressOnAHiddenRelayIsNotWatched(t *testing.T) {
 		contact := &m.contacts[0]
 		contact.Addresses, contact.FormerAddresses = []address.Address{"user@other.test"}, []address.Address{"user@old.test"}
 		m.evidence.Delivered = release.TagSet{failoverTagger.ComputeTag(contact.Fingerprint, "user@old.test")}
-		if assessment, _, _ := m.runPass(t, nil); !slices.Equal(assessment.Domains, expected) {
+		if assessment, _, _ := m.reconcile(t, nil); !slices.Equal(assessment.Domains, expected) {
 			t.Errorf("hidden = %t: the domains are %v, expected %v", isHidden, assessment.Domains, expected)
 		}
 	}
@@ -169,8 +169,8 @@ func TestUpdateThatADrainMayForwardIsUnreachedOnlyOnceItsRelayCanReportADelay(t 
 	contact.FormerAddresses, contact.Addresses = contact.Addresses, []address.Address{"moved@new.test"}
 	m.input.Domains["new.test"] = ledger.Domain{State: api.DomainUp, Lineage: api.Lineage{{Epoch: 1}}}
 	for ; len(m.evidence.Unreached) == 0 && m.input.Now.Sub(start) < time.Hour; m.input.Now = m.input.Now.Add(time.Second) {
-		_, questions, _ := m.runPass(t, nil)
-		assessment, _, _ := m.runPass(t, m.answerAll(questions, api.DeliveryAbsent))
+		_, questions, _ := m.reconcile(t, nil)
+		assessment, _, _ := m.reconcile(t, m.answerAll(questions, api.DeliveryAbsent))
 		m.evidence.Record(m.account, assessment, m.input.Now)
 		m.evidence.PostponeLookups(assessment)
 	}
@@ -198,7 +198,7 @@ func TestFormerRelayIsAskedAboutItsForwardUnlessSomebodyHides(t *testing.T) {
 		m.evidence.Delivered = release.TagSet{failoverTagger.ComputeTag(contact.Fingerprint, "user@old.test")}
 		m.input.Domains["old.test"], m.input.Domains["other.test"] = m.input.Domains["relay0.test"], m.input.Domains["relay0.test"]
 		test.edit(m)
-		assessment, questions, _ := m.runPass(t, nil)
+		assessment, questions, _ := m.reconcile(t, nil)
 		for status, expectedCount := range map[api.DeliveryStatus]int{api.DeliveryAbsent: test.questionCount, api.DeliveryStored: 0} {
 			if asked, _ := m.evidence.ListForwardQuestions(m.account, assessment, account.DeliveryKey{}, m.input.Domains, m.answerAll(questions, status)); len(asked) != expectedCount {
 				t.Errorf("%s: the answer %s is followed by %v, expected %d questions", name, status, asked, expectedCount)

@@ -33,10 +33,10 @@
 // directly, so that a relay which a sibling has left cannot withhold that move. On a stock
 // target, which keeps no record, it looks for a sibling's change in the new mailbox.
 //
-// If the account has several devices, a device first offers its change as a claim, which is a
+// If the account has several devices, a device first offers its change as a candidate, which is a
 // record of its own. It offers it to the record relays, the own relays from before the move,
-// and the new relay, in that order. Each keeps the first claim for a day, and the device
-// continues with the claim that it finds. All devices thus adopt the same change if any of
+// and the new relay, in that order. Each keeps the first candidate for a day, and the device
+// continues with the candidate that it finds. All devices thus adopt the same change if any of
 // those relays answers all of them. Without a working record relay, a device that cannot reach
 // its relay also looks for the record on the partners and suggestions, which thereby see its IP
 // address. A device that moves writes the record there once.

@@ -105,7 +105,7 @@ func (c *Service) ApplyContactDeletion(tx *store.Tx, fingerprint profile.Fingerp
 			return row.State != types.MessageStateQueued && !row.StoredAt.After(deletedAt)
 		})
 	}
-	if err := backdateGroupSighting(tx, contact, deletedAt, erased.LastInGroups); err != nil {
+	if err := backdateLastSeen(tx, contact, deletedAt, erased.LastInGroups); err != nil {
 		return err
 	}
 	type messageKey struct {
@@ -135,17 +135,17 @@ func (c *Service) ApplyContactDeletion(tx *store.Tx, fingerprint profile.Fingerp
 	return c.eraseChat(tx, fingerprint, deletedAt, func(row store.Message) bool { return tombstones[messageKey{row.MessageID, row.Outgoing}] })
 }
 
-// sightingDelay is above the time from storing a message to recording its sighting.
-const sightingDelay = time.Minute
+// lastSeenDelay is above the time from storing a message to advancing the LastSeen of its sender.
+const lastSeenDelay = time.Minute
 
-// backdateGroupSighting moves the sighting of contact before a new deletion, if it comes from the group
+// backdateLastSeen moves the LastSeen of contact before a new deletion, if it comes from the group
 // message messageID, which the deleting device had too.
-func backdateGroupSighting(tx *store.Tx, contact store.Contact, deletedAt time.Time, messageID string) error {
+func backdateLastSeen(tx *store.Tx, contact store.Contact, deletedAt time.Time, messageID string) error {
 	if messageID == "" || !deletedAt.After(contact.DeletedAt) || !contact.LastSeen.After(deletedAt) {
 		return nil
 	}
 	last, err := tx.GetLastGroupMessage(contact.Fingerprint)
-	if err != nil || last.MessageID != messageID || contact.LastSeen.Sub(last.StoredAt).Abs() > sightingDelay {
+	if err != nil || last.MessageID != messageID || contact.LastSeen.Sub(last.StoredAt).Abs() > lastSeenDelay {
 		return err
 	}
 	contact.LastSeen = deletedAt
@@ -168,7 +168,7 @@ func (c *Service) eraseChat(tx *store.Tx, fingerprint profile.Fingerprint, delet
 		case !isErased(row):
 			hasMessages = hasMessages || row.Kind == store.KindShown
 		default:
-			isSeenSince = isSeenSince && contact.LastSeen.Sub(row.StoredAt) > sightingDelay
+			isSeenSince = isSeenSince && contact.LastSeen.Sub(row.StoredAt) > lastSeenDelay
 			err := c.deleteRow(tx, row)
 			row.Text, row.Details = "", store.MessageDetails{IsErasedWithContact: true}
 			if err := errors.Join(err, tx.SetMessageContent(row)); err != nil {

@@ -43,9 +43,9 @@ type IncomingMail struct {
 	Err error
 }
 
-// needsSecondPass reports whether the mail must be decoded again by itself, with
+// needsSecondDecoding reports whether the mail must be decoded again by itself, with
 // the full size limit and the keys that earlier mail has brought.
-func (m *IncomingMail) needsSecondPass() bool {
+func (m *IncomingMail) needsSecondDecoding() bool {
 	return errors.Is(m.Err, pgpmime.ErrTooLarge) || m.needsPassword() || (m.Received != nil && errors.Is(m.Received.SignatureError, pgpmime.ErrUnknownSigner))
 }
 
@@ -61,14 +61,14 @@ func (c *Service) DecodeBatch(batch []fetch.Message, commit func([]IncomingMail)
 		mails[index] = c.decodeMail(batch[index], pgpmime.DecryptOptions{MaxSize: sharedExpansion*len(batch[index].Raw) + sharedAllowance})
 	})
 	for len(mails) > 0 {
-		if mails[0].needsSecondPass() {
+		if mails[0].needsSecondDecoding() {
 			var err error
 			if mails[0], err = c.decodeAlone(mails[0]); err != nil {
 				return err
 			}
 		}
 		length := 1
-		for length < len(mails) && !mails[length].needsSecondPass() {
+		for length < len(mails) && !mails[length].needsSecondDecoding() {
 			length++
 		}
 		if err := commit(mails[:length]); err != nil {

@@ -71,7 +71,7 @@ func (c *Service) introduceUser(tx *store.Tx, row store.Message, newcomers []pro
 	if len(newcomers) == 0 {
 		return nil
 	}
-	if stored, err := records.LoadAccount(tx); err != nil || stored.State.LocatorEpoch() == "" {
+	if stored, err := records.LoadAccount(tx); err != nil || stored.State.GetLocatorRotationID() == "" {
 		return err
 	}
 	state, err := RequireGroup(tx, row.Group)

@@ -152,7 +152,7 @@ func (c *Service) queueJoinRequest(tx *store.Tx, link invitation.Link) error {
 	if inviter.Name == "" && inviter.NameRevision == 0 {
 		inviter.Name = profile.NormalizeName(link.Name)
 	}
-	contacts.RecordSighting(&inviter, link.Addresses[0], time.Time{})
+	contacts.AdvanceLastSeen(&inviter, link.Addresses[0], time.Time{})
 	if err := tx.PutContact(inviter); err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func (c *Service) EraseMissedMessage(tx *store.Tx, row store.Message, storedAt t
 	return true, applyTimer(tx, row) // The timer outlasts the deletion on the siblings.
 }
 
-// RepeatContactDeletion withdraws the sighting that the messages of EraseMissedMessage had caused,
+// RepeatContactDeletion withdraws the LastSeen that the messages of EraseMissedMessage had set,
 // and makes the siblings erase them too.
 func (c *Service) RepeatContactDeletion(tx *store.Tx, fingerprint profile.Fingerprint) error {
 	contact, err := contacts.RequireContact(tx, fingerprint)

@@ -110,7 +110,7 @@ func (c *Service) ApplyChat(tx *store.Tx, mailbox profile.Address, incoming *Inc
 // recordSender makes the sender of a new message a contact who was just seen.
 func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.Message) error {
 	received := incoming.Received
-	seenAt, err := c.Contacts.GetSightingTime(tx, incoming.ArrivedAt)
+	seenAt, err := c.Contacts.GetLastSeenTime(tx, incoming.ArrivedAt)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 		if row.Kind == store.KindShown && received.Headers[headerIsFile] == "" {
 			contact.Bio = truncateText(received.Bio, maxBioSize)
 		}
-		contacts.RecordSighting(contact, received.From, contact.OrderAfterDeletion(seenAt))
+		contacts.AdvanceLastSeen(contact, received.From, contact.OrderAfterDeletion(seenAt))
 	})
 	if err != nil || isUnseen || seenAt.IsZero() {
 		return err

@@ -118,21 +118,21 @@ func (c *Service) listRecipients(row store.Message, state *group.Group) []profil
 // maxWritingAge keeps a sibling's slow clock from making a contact look stale.
 const maxWritingAge = 30 * 24 * time.Hour
 
-// sightingInterval is how often writing renews the sighting of a recipient.
-const sightingInterval = 24 * time.Hour
+// lastSeenInterval is how often writing renews the LastSeen of a recipient.
+const lastSeenInterval = 24 * time.Hour
 
-// recordWriting renews the sightings of recipients. arrivedAt is when a sibling's copy reached the mailbox, or zero.
+// recordWriting renews the LastSeen of recipients. arrivedAt is when a sibling's copy reached the mailbox, or zero.
 func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []profile.Fingerprint, arrivedAt time.Time) error {
 	if row.Kind == store.KindDeletion {
 		return nil // It outlasts the deletion of the contact, and must not undo that on a sibling.
 	}
 	if row.Group == "" {
-		_, err := c.Contacts.RecordWriting(tx, recipients, sightingInterval, time.Time{}, false)
+		_, err := c.Contacts.RecordWriting(tx, recipients, lastSeenInterval, time.Time{}, false)
 		return err
 	}
 	// A contact's deletion is dated no earlier than the user's group messages that precede it.
 	writtenAt := slices.MaxFunc([]time.Time{row.SentAt, arrivedAt.Add(-maxWritingAge)}, time.Time.Compare)
-	undeleted, err := c.Contacts.RecordWriting(tx, recipients, sightingInterval, writtenAt, !arrivedAt.IsZero())
+	undeleted, err := c.Contacts.RecordWriting(tx, recipients, lastSeenInterval, writtenAt, !arrivedAt.IsZero())
 	if err != nil || len(undeleted) == 0 || !arrivedAt.IsZero() {
 		return err
 	}

@@ -35,7 +35,7 @@ func hasBlockedMember(tx *store.Tx, state *group.Group) (bool, error) {
 
 // addGossipPermission sets headerAllowsGossip if the user has retired their locator, and blocks no member of state.
 func addGossipPermission(tx *store.Tx, content *pgpmime.Message, state *group.Group) error {
-	if stored, err := records.LoadAccount(tx); err != nil || stored.State.LocatorEpoch() == "" {
+	if stored, err := records.LoadAccount(tx); err != nil || stored.State.GetLocatorRotationID() == "" {
 		return err
 	}
 	isBlocked, err := hasBlockedMember(tx, state)

@@ -22,7 +22,7 @@ type stampClock struct {
 type relayReading struct {
 	time time.Time
 	// mark precedes the request for time.
-	mark clock.Mark
+	local clock.Reading
 }
 
 // getStampTime returns the device's time, or the latest time of a relay if the device is ahead of them all.
@@ -32,7 +32,7 @@ func (c *Service) getStampTime() time.Time {
 	var latest time.Time
 	for _, reading := range c.stampClock.readings {
 		// A suspension looks like a step, and stops the monotonic clock.
-		if relayNow := reading.time.Add(c.Clock.MeasureElapsed(reading.mark)); relayNow.After(latest) && c.Clock.MeasureStep(reading.mark).Abs() < offsetTolerance {
+		if relayNow := reading.time.Add(c.Clock.MeasureElapsed(reading.local)); relayNow.After(latest) && c.Clock.MeasureStep(reading.local).Abs() < offsetTolerance {
 			latest = relayNow
 		}
 	}
@@ -44,7 +44,7 @@ func (c *Service) getStampTime() time.Time {
 
 // ApplyRelayTime takes the time that domain has told after mark, and lowers the stamps
 // of the messages that were written under a fast clock and never submitted.
-func (c *Service) ApplyRelayTime(ctx context.Context, domain string, relayTime time.Time, mark clock.Mark) error {
+func (c *Service) ApplyRelayTime(ctx context.Context, domain string, relayTime time.Time, reading clock.Reading) error {
 	if relayTime.IsZero() {
 		return nil
 	}
@@ -52,7 +52,7 @@ func (c *Service) ApplyRelayTime(ctx context.Context, domain string, relayTime t
 	if c.stampClock.readings == nil {
 		c.stampClock.readings = map[string]relayReading{}
 	}
-	c.stampClock.readings[domain] = relayReading{relayTime, mark}
+	c.stampClock.readings[domain] = relayReading{relayTime, reading}
 	c.stampClock.mutex.Unlock()
 	now := c.getStampTime()
 	listAhead := func(tx *store.Tx) ([]store.Message, error) {

@@ -68,7 +68,7 @@ func (c *Service) ImportContacts(reader io.Reader) (types.ImportResult, error) {
 	}
 	result := types.ImportResult{Rejected: cardErrors}
 	err = c.Store.Update(context.Background(), func(tx *store.Tx) error {
-		now, err := c.GetSightingTime(tx, time.Time{})
+		now, err := c.GetLastSeenTime(tx, time.Time{})
 		if err != nil {
 			return err
 		}
@@ -105,7 +105,7 @@ func (c *Service) ImportContacts(reader io.Reader) (types.ImportResult, error) {
 				if contact.IsDeleted() {
 					seenAt = contact.OrderAfterDeletion(now)
 				}
-				RecordSighting(contact, card.Address, seenAt)
+				AdvanceLastSeen(contact, card.Address, seenAt)
 			})
 			if err != nil {
 				return err
@@ -225,7 +225,7 @@ func (c *Service) editContact(fingerprint profile.Fingerprint, edit func(*store.
 			return err
 		}
 		edit(&contact)
-		if err := errors.Join(tx.PutContact(contact), confirmSighting(tx, fingerprint)); err != nil {
+		if err := errors.Join(tx.PutContact(contact), confirmLastSeen(tx, fingerprint)); err != nil {
 			return err
 		}
 		return c.QueueContactChanges(tx, fingerprint)

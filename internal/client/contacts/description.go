@@ -20,7 +20,7 @@ type Description struct {
 
 // ApplyDescription applies description if it is newer than the stored one, so that no delayed or
 // replayed message rolls a contact back. The address counts only for a key without a relay list,
-// and the name only if neither the user nor a card has given one. It precedes RecordSighting.
+// and the name only if neither the user nor a card has given one. It precedes AdvanceLastSeen.
 func (c *Service) ApplyDescription(contact *store.Contact, description Description) {
 	// A stored date from the future must not block what the contact writes after correcting it.
 	horizon := c.Clock.Now().Add(maxClockSkew)

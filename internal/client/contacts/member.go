@@ -42,14 +42,14 @@ func extendForAwaitedKey(tx *store.Tx, certificate *cert.Certificate, edit func(
 		if edit != nil {
 			edit(contact)
 		}
-		RecordSighting(contact, awaited.Address, awaited.LastSeen)
+		AdvanceLastSeen(contact, awaited.Address, awaited.LastSeen)
 	}, nil
 }
 
-// GetSightingTime returns the time at which a contact counts as seen now. A clock that
+// GetLastSeenTime returns the time at which a contact counts as seen now. A clock that
 // is far behind would make the contact look stale later, so the result is no earlier
 // than the user's own relay list and than arrivedAt, a time from a relay or zero.
-func (c *Service) GetSightingTime(tx *store.Tx, arrivedAt time.Time) (time.Time, error) {
+func (c *Service) GetLastSeenTime(tx *store.Tx, arrivedAt time.Time) (time.Time, error) {
 	const tolerance = 24 * time.Hour
 	now := c.Clock.Now()
 	if !arrivedAt.IsZero() {
@@ -69,19 +69,19 @@ func (c *Service) GetSightingTime(tx *store.Tx, arrivedAt time.Time) (time.Time,
 }
 
 // RecordWriting is called when the user writes to recipients, who then hold the user's
-// addresses and so need the user's updates. It renews each sighting older than maxAge.
+// addresses and so need the user's updates. It renews each LastSeen older than maxAge.
 // writtenAt is zero for now. The writing of a sibling undoes no deletion since. It returns the contacts
 // whose deletion it has undone.
 func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, maxAge time.Duration, writtenAt time.Time, isBySibling bool) (undeleted []profile.Fingerprint, err error) {
-	now, err := c.GetSightingTime(tx, time.Time{})
+	now, err := c.GetLastSeenTime(tx, time.Time{})
 	if err != nil {
 		return nil, err
 	}
-	if isBySibling || now.Sub(writtenAt) < maxAge { // Otherwise GetSightingTime has corrected the device's clock.
+	if isBySibling || now.Sub(writtenAt) < maxAge { // Otherwise GetLastSeenTime has corrected the device's clock.
 		now = clock.Earliest(now, writtenAt)
 	}
 	for _, recipient := range recipients {
-		if err := confirmSighting(tx, recipient); err != nil {
+		if err := confirmLastSeen(tx, recipient); err != nil {
 			return nil, err
 		}
 		contact, found, err := tx.GetContact(recipient)

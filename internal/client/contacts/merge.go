@@ -84,7 +84,7 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 		edit(&contact)
 	}
 	if isContact && edit != nil && source != types.SourceChat {
-		if err := confirmSighting(tx, fingerprint); err != nil {
+		if err := confirmLastSeen(tx, fingerprint); err != nil {
 			return contact, err
 		}
 	}
@@ -103,8 +103,8 @@ func (c *Service) MergeCertificate(tx *store.Tx, incoming *cert.Certificate, sou
 	return contact, nil
 }
 
-// RecordSighting advances LastSeen. seenAddress counts only for a contact without any address.
-func RecordSighting(contact *store.Contact, seenAddress profile.Address, seenAt time.Time) {
+// AdvanceLastSeen advances LastSeen. seenAddress counts only for a contact without any address.
+func AdvanceLastSeen(contact *store.Contact, seenAddress profile.Address, seenAt time.Time) {
 	if !seenAt.Before(contact.LastSeen) && (contact.DeletedAt.IsZero() || seenAt.After(contact.DeletedAt)) {
 		contact.LastSeen = seenAt
 	}

@@ -8,8 +8,8 @@ import (
 	"example.org/vostok/internal/client/store"
 )
 
-// strangerSightings exists for a contact who counts as seen only because of their own messages.
-type strangerSightings struct {
+// strangerActivity exists for a contact who counts as seen only because of their own messages.
+type strangerActivity struct {
 	// FirstID is the row of the first of them.
 	FirstID int64 `json:"first_id"`
 	// MessageCount leaves out those that the contact has deleted.
@@ -24,27 +24,27 @@ func formatStrangerStateName(contact profile.Fingerprint) string {
 // says that it has.
 func CountStrangerMessage(tx *store.Tx, row store.Message, isFirst bool) error {
 	name := formatStrangerStateName(row.Contact)
-	sightings, err := profile.LoadJSONState[strangerSightings](tx, name)
+	activity, err := profile.LoadJSONState[strangerActivity](tx, name)
 	if isFirst {
-		sightings = strangerSightings{FirstID: row.ID}
+		activity = strangerActivity{FirstID: row.ID}
 	}
-	if err != nil || sightings.FirstID == 0 {
+	if err != nil || activity.FirstID == 0 {
 		return err
 	}
-	sightings.MessageCount++
-	return profile.SaveJSONState(tx, name, sightings)
+	activity.MessageCount++
+	return profile.SaveJSONState(tx, name, activity)
 }
 
 // WithdrawStrangerMessage is for a shown row that its sender deletes. A stranger who has deleted all
 // their messages is unseen again, as if the deletions had arrived first.
 func WithdrawStrangerMessage(tx *store.Tx, row store.Message) error {
 	name := formatStrangerStateName(row.Contact)
-	sightings, err := profile.LoadJSONState[strangerSightings](tx, name)
-	if err != nil || row.Outgoing || sightings.FirstID == 0 || row.ID < sightings.FirstID {
+	activity, err := profile.LoadJSONState[strangerActivity](tx, name)
+	if err != nil || row.Outgoing || activity.FirstID == 0 || row.ID < activity.FirstID {
 		return err
 	}
-	if sightings.MessageCount--; sightings.MessageCount > 0 {
-		return profile.SaveJSONState(tx, name, sightings)
+	if activity.MessageCount--; activity.MessageCount > 0 {
+		return profile.SaveJSONState(tx, name, activity)
 	}
 	contact, err := RequireContact(tx, row.Contact)
 	if err != nil {
@@ -55,7 +55,7 @@ func WithdrawStrangerMessage(tx *store.Tx, row store.Message) error {
 	return errors.Join(tx.PutContact(contact), tx.DeleteState(name))
 }
 
-// confirmSighting ends the effect of WithdrawStrangerMessage on contact.
-func confirmSighting(tx *store.Tx, contact profile.Fingerprint) error {
+// confirmLastSeen ends the effect of WithdrawStrangerMessage on contact.
+func confirmLastSeen(tx *store.Tx, contact profile.Fingerprint) error {
 	return tx.DeleteState(formatStrangerStateName(contact))
 }

@@ -71,12 +71,12 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 		return types.ChangeResult{}, err
 	}
 	if domain, err := address.ParseRelay(options.onlyRelay); err == nil {
-		facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+		ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
 		if err != nil {
 			return types.ChangeResult{}, err
 		}
 		skipped.Exempt(domain)
-		for _, relay := range facts.Relays {
+		for _, relay := range ownRelays.Relays {
 			if relay.IsFailing() {
 				skipped.Add(relay.Address.Domain())
 			}
@@ -89,7 +89,7 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 	if err := refresh(); err != nil {
 		return types.ChangeResult{}, err
 	}
-	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+	ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
 	if err != nil {
 		return types.ChangeResult{}, err
 	}
@@ -105,7 +105,7 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 		}))
 	}
 	err = c.reconcileChange(ctx, func() error {
-		if !facts.HasWorkingRoute() {
+		if !ownRelays.HasWorkingRoute() {
 			c.LogFailure(ctx, "look up contacts", c.lookUpContactsInBurst(ctx))
 		}
 		return saved.Announce(ctx)

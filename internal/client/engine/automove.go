@@ -31,13 +31,13 @@ func (c *Client) loadAutoMoveInput(tx *store.Tx) (automove.Input, error) {
 		Now: c.Clock.Now(), Secret: c.Identity.DeriveSecret("automatic move"), Device: c.GetDeviceID(), Options: c.Options.AutoMove,
 		State: a.State, ClockOffset: a.Progress.ClockOffset, Connections: map[profile.Address]automove.Connection{},
 	}
-	facts, factsErr := tx.LoadFacts()
-	for _, relay := range facts.Relays {
+	ownRelays, relaysErr := tx.LoadOwnRelays()
+	for _, relay := range ownRelays.Relays {
 		started, isStarted := c.followers.Load(relay.Address)
 		input.Connections[relay.Address] = automove.Connection{FailingSince: relay.FailingSince, WasOnline: isStarted && started.(*follower).wasOnline.Load()}
 	}
 	input.Relays, err = automove.LoadRelays(tx)
-	return input, errors.Join(factsErr, err)
+	return input, errors.Join(relaysErr, err)
 }
 
 // ListAutoMoves is the method of package client.

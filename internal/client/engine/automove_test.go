@@ -462,7 +462,7 @@ func TestDeadRelayIsReplacedAfterAPartnerReportsThreeDays(t *testing.T) {
 	}
 }
 
-func TestAbandonedClaimExpires(t *testing.T) {
+func TestAbandonedCandidateExpires(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 3, relaytest.Options{})
 	laptop := createTestDevice(t, relays, 0)
@@ -473,7 +473,7 @@ func TestAbandonedClaimExpires(t *testing.T) {
 		require.NoError(t, err)
 		previous, added := a.State.Clone(), []api.Credentials{profile.GenerateCredentials("relay2.test")}
 		require.NoError(t, a.State.AddChange(account.Change{ID: id, Time: account.NewTimestamp(relays.Clock().Now()), Added: added, Removed: []profile.Address{replaced}}))
-		isTaken, err = laptop.Records.ClaimReplacement(t.Context(), previous, a, replaced)
+		isTaken, err = laptop.Records.AgreeOnReplacement(t.Context(), previous, a, replaced)
 		require.NoError(t, err)
 		return isTaken
 	}
@@ -484,7 +484,7 @@ func TestAbandonedClaimExpires(t *testing.T) {
 	}
 }
 
-func TestDeviceThatGoesOfflineBeforeItsClaimDoesNotMove(t *testing.T) {
+func TestDeviceThatGoesOfflineBeforeItsCandidateDoesNotMove(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	laptop := createTestDevice(t, relays, 0)

@@ -57,7 +57,7 @@ type Client struct {
 	// refreshedAt is the real time at which the last refresh that read a mailbox ended.
 	refreshedAt atomic.Pointer[time.Time]
 	// clockCheckedAt is the last measurement of checkExpiryClock.
-	clockCheckedAt atomic.Pointer[clock.Mark]
+	clockCheckedAt atomic.Pointer[clock.Reading]
 	// reportedMoves has the automatic moves that were planned at the last decision.
 	reportedMoves atomic.Pointer[[]types.AutoMove]
 }

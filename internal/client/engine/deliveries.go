@@ -68,7 +68,7 @@ func (c *Client) ConfirmDeliveries(ctx context.Context, messages []types.Message
 	}
 }
 
-// resendAfterChanges queries the deliveries whose facts have changed, such as the recipient's addresses, and
+// resendAfterChanges queries the deliveries whose inputs have changed, such as the recipient's addresses, and
 // submits those that are absent. It leaves that to Run, if that is connected, and timers to Run and Sync.
 func (c *Client) resendAfterChanges(ctx context.Context) error {
 	for range c.followedMailboxes.Range {
@@ -103,8 +103,8 @@ func (c *Client) submitMessages(ctx context.Context) (time.Time, error) {
 
 // queryScheduler is the step of Run that asks about deliveries. It is not safe for concurrent use.
 type queryScheduler struct {
-	client               *Client
-	lastPass, nextSurvey time.Time
+	client                *Client
+	lastRunAt, nextSurvey time.Time
 	// surveyCount is the number of surveys since an outage has started.
 	surveyCount int
 	// isDown has the domains and the user's addresses that were last seen to fail.
@@ -118,18 +118,18 @@ func (c *Client) newQueryScheduler() *queryScheduler {
 // reconcile waits for a current mailbox to be read, which calls requestSurvey.
 func (s *queryScheduler) reconcile(ctx context.Context) (time.Time, error) {
 	c := s.client
-	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
-	if err != nil || !slices.ContainsFunc(facts.ListRoutes(""), func(route profile.Address) bool {
+	ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
+	if err != nil || !slices.ContainsFunc(ownRelays.ListRoutes(""), func(route profile.Address) bool {
 		_, isFollowed := c.followedMailboxes.Load(route)
 		return isFollowed
 	}) {
 		return time.Time{}, err
 	}
 	start := c.Clock.Now()
-	isForced := c.needsSurvey.Swap(false) || start.Before(s.lastPass)
+	isForced := c.needsSurvey.Swap(false) || start.Before(s.lastRunAt)
 	var domains ledger.Domains
-	if s.lastPass = start; isForced || !s.nextSurvey.After(start) {
-		if err := c.retryStockRelays(ctx, facts); err != nil {
+	if s.lastRunAt = start; isForced || !s.nextSurvey.After(start) {
+		if err := c.retryStockRelays(ctx, ownRelays); err != nil {
 			return time.Time{}, err
 		}
 		if domains, err = c.surveyDeliveries(ctx, outgoing.QueryOptions{IsForced: isForced}); err == nil {
@@ -146,7 +146,7 @@ func (s *queryScheduler) reconcile(ctx context.Context) (time.Time, error) {
 	for name, domain := range domains {
 		s.recordState(name, domain.State == api.DomainDown || domain.State == api.DomainForeign && len(domain.Lineage) > 0)
 	}
-	for _, relay := range facts.Relays {
+	for _, relay := range ownRelays.Relays {
 		s.recordState(relay.Address.String(), relay.IsCurrent && relay.IsFailing())
 	}
 	next, err := profile.Read(c.Profile, (*store.Tx).GetNextReviewTime)
@@ -156,12 +156,12 @@ func (s *queryScheduler) reconcile(ctx context.Context) (time.Time, error) {
 
 // retryStockRelays ends the failure of each relay that is not known to answer queries, if Run is connected to its
 // mailbox. No survey could show that it works again.
-func (c *Client) retryStockRelays(ctx context.Context, facts ledger.Facts) error {
-	if !facts.HasFailingRoute() {
+func (c *Client) retryStockRelays(ctx context.Context, ownRelays ledger.OwnRelays) error {
+	if !ownRelays.HasFailingRoute() {
 		return nil
 	}
 	own, err := profile.Read(c.Profile, profile.GetOwnCertificate)
-	for _, route := range facts.ListRoutes("") {
+	for _, route := range ownRelays.ListRoutes("") {
 		if _, isFollowed := c.followedMailboxes.Load(route); err == nil && isFollowed && !own.IsFlagged(route) {
 			err = c.RecordRelayResult(ctx, route, nil)
 		}

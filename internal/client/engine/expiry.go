@@ -23,16 +23,16 @@ func (c *Client) checkExpiryClock(ctx context.Context) error {
 	if err := c.Chat.PostponeUnsentExpiries(ctx); err != nil {
 		return err
 	}
-	facts, err := profile.Read(c.Profile, func(tx *store.Tx) (ledger.Facts, error) {
+	ownRelays, err := profile.Read(c.Profile, func(tx *store.Tx) (ledger.OwnRelays, error) {
 		if hasTimers, err := tx.HasTimers(); !hasTimers {
-			return ledger.Facts{}, err
+			return ledger.OwnRelays{}, err
 		}
-		return tx.LoadFacts()
+		return tx.LoadOwnRelays()
 	})
 	if err != nil {
 		return err
 	}
-	mark, routes, stockCount := c.Clock.Mark(), facts.ListRoutes(""), 0
+	reading, routes, stockCount := c.Clock.Mark(), ownRelays.ListRoutes(""), 0
 	var offsets, webOffsets []time.Duration
 	for _, route := range routes {
 		offset, err := c.Records.MeasureClockOffset(ctx, sendRefreshTimeout, func(ctx context.Context) (api.Info, error) {
@@ -54,7 +54,7 @@ func (c *Client) checkExpiryClock(ctx context.Context) error {
 	apply := c.Chat.ApplyClockOffset
 	if stockCount == len(routes) {
 		if offsets, apply = webOffsets, chat.RecordWebClockOffset; len(offsets) == 0 && stockCount > 0 {
-			c.clockCheckedAt.Store(&mark) // No relay will ever tell the time.
+			c.clockCheckedAt.Store(&reading) // No relay will ever tell the time.
 		}
 	}
 	if len(offsets) == 0 {
@@ -63,7 +63,7 @@ func (c *Client) checkExpiryClock(ctx context.Context) error {
 	// The device's clock counts as wrong only as far as every relay says so.
 	offset := slices.MinFunc(offsets, func(first, second time.Duration) int { return cmp.Compare(first.Abs(), second.Abs()) })
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
-		tx.OnCommit(func() { c.clockCheckedAt.Store(&mark) })
+		tx.OnCommit(func() { c.clockCheckedAt.Store(&reading) })
 		return apply(tx, offset)
 	})
 }

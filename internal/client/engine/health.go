@@ -96,9 +96,9 @@ func (c *Client) inspectRelay(ctx context.Context, mailbox store.Mailbox) (isMai
 // DescribeUnreachableRelay is the method of package client.
 func (c *Client) DescribeUnreachableRelay() (string, error) {
 	addresses, addressErr := c.ListAddresses()
-	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+	ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
 	var relays []types.RelayStatus
-	for _, relay := range facts.Relays {
+	for _, relay := range ownRelays.Relays {
 		if status := (types.RelayStatus{Address: relay.Address}); slices.Contains(addresses, relay.Address) {
 			if relay.IsFailing() {
 				status.FailingSince, status.Problem = relay.FailingSince, "the last attempt has failed"

@@ -44,15 +44,15 @@ func loadLargeMailDigests(tx *store.Tx) ([]pgpmime.HeadDigest, error) {
 type copyFilter struct {
 	client        *Client
 	remainingWait time.Duration
-	// claim, unless nil, is in Client.largeDownloads under claimedDigest.
-	claim         chan struct{}
-	claimedDigest pgpmime.HeadDigest
+	// lock, unless nil, is in Client.largeDownloads under lockedDigest.
+	lock         chan struct{}
+	lockedDigest pgpmime.HeadDigest
 }
 
 // isCopy reports whether the mail that starts with head is stored, after any download of it from another
-// mailbox has ended. Otherwise, other fetches wait for this one until releaseClaim.
+// mailbox has ended. Otherwise, other fetches wait for this one until releaseLock.
 func (f *copyFilter) isCopy(ctx context.Context, head []byte) (bool, error) {
-	f.releaseClaim()
+	f.releaseLock()
 	digest, ok := pgpmime.ComputeHeadDigest(head)
 	if !ok {
 		return false, nil
@@ -60,10 +60,10 @@ func (f *copyFilter) isCopy(ctx context.Context, head []byte) (bool, error) {
 	start := time.Now()
 	waitCtx, cancel := context.WithTimeout(ctx, f.remainingWait)
 	defer cancel()
-	for claim := make(chan struct{}); f.claim == nil; {
-		other, isClaimed := f.client.largeDownloads.LoadOrStore(digest, claim)
-		if !isClaimed {
-			f.claim, f.claimedDigest = claim, digest
+	for lock := make(chan struct{}); f.lock == nil; {
+		other, isLocked := f.client.largeDownloads.LoadOrStore(digest, lock)
+		if !isLocked {
+			f.lock, f.lockedDigest = lock, digest
 		} else if !waitUntilClosed(waitCtx, other.(chan struct{})) {
 			break
 		}
@@ -82,10 +82,10 @@ func waitUntilClosed(ctx context.Context, done <-chan struct{}) bool {
 	}
 }
 
-func (f *copyFilter) releaseClaim() {
-	if f.claim != nil {
-		f.client.largeDownloads.Delete(f.claimedDigest)
-		close(f.claim)
-		f.claim = nil
+func (f *copyFilter) releaseLock() {
+	if f.lock != nil {
+		f.client.largeDownloads.Delete(f.lockedDigest)
+		close(f.lock)
+		f.lock = nil
 	}
 }

@@ -76,7 +76,7 @@ func TestDamagedCopyDoesNotSuppressTheLargeFileOnAnotherRelay(t *testing.T) {
 	}
 	isCopy := func() bool {
 		filter := &copyFilter{client: bob.Client}
-		defer filter.releaseClaim()
+		defer filter.releaseLock()
 		isCopy, err := filter.isCopy(t.Context(), append([]byte("Received: by another relay\r\n"), genuine[:40<<10]...))
 		require.NoError(t, err)
 		return isCopy
@@ -101,7 +101,7 @@ func TestStalledDownloadDelaysAnotherMailboxOnlyOnce(t *testing.T) {
 			t.Fatalf("isCopy = %t, %v; expected a download", isCopy, err)
 		}
 	}
-	if stalled.claim == nil || waiting.claim != nil || waiting.remainingWait > 0 {
+	if stalled.lock == nil || waiting.lock != nil || waiting.remainingWait > 0 {
 		t.Errorf("the filters are %+v and %+v, expected that the second has used up its wait for the first", stalled, waiting)
 	}
 }

@@ -59,7 +59,7 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	if c.checkMailFits(mailbox.Address) != nil {
 		cursor = nil // fetchNewMail reports the error.
 	}
-	mark := c.Clock.Mark()
+	reading := c.Clock.Mark()
 	session, err := fetch.DialAndPrefetch(ctx, c.Network, mailbox.Address, mailbox.Password, cursor)
 	if err != nil {
 		return nil, err
@@ -68,7 +68,7 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
 	if err = c.detectRestore(ctx, reader, progress); err == nil {
 		err = errors.Join(c.detectProfileCopy(ctx, reader), fetchedids.RecordLineage(ctx, c.Profile, mailbox.Address, session.GetLineage()),
-			c.Chat.ApplyRelayTime(ctx, mailbox.Address.Domain(), session.GetRelayTime(), mark))
+			c.Chat.ApplyRelayTime(ctx, mailbox.Address.Domain(), session.GetRelayTime(), reading))
 	}
 	if err == nil && session.IsRemoved() {
 		err = c.Drains.NoteRemoval(ctx, mailbox.Address)
@@ -80,15 +80,15 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	return reader, nil
 }
 
-// detectRestore compares the relay's epoch with the last one. A relay that has come back
-// with an old disk keeps its epoch, and shows only in the cursor.
+// detectRestore compares the relay's incarnation with the last one. A relay that has come back
+// with an old disk keeps its incarnation, and shows only in the cursor.
 func (c *Client) detectRestore(ctx context.Context, reader *mailboxReader, progress store.MailboxProgress) error {
 	state, err := profile.Read(c.Profile, func(tx *store.Tx) (store.RelayState, error) { return tx.GetRelayState(reader.owner) })
 	isCursorValid := true
 	if err == nil && reader.lastUID != 0 {
 		isCursorValid, err = reader.CheckCursor(ctx, progress.Stored.UIDValidity, progress.Stored.UID, progress.StoredDigest)
 	}
-	if err != nil || isCursorValid && state.Epoch == reader.Epoch() {
+	if err != nil || isCursorValid && state.Incarnation == reader.Incarnation() {
 		return err
 	}
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
@@ -96,10 +96,10 @@ func (c *Client) detectRestore(ctx context.Context, reader *mailboxReader, progr
 		if !isCursorValid {
 			reader.lastUID, err = 0, errors.Join(err, resetMailboxProgress(tx, reader.owner))
 		}
-		if !isCursorValid || state.Epoch != "" && state.Epoch != reader.Epoch() {
+		if !isCursorValid || state.Incarnation != "" && state.Incarnation != reader.Incarnation() {
 			err = errors.Join(err, c.handleRestore(tx, reader.owner))
 		}
-		state.Epoch = reader.Epoch()
+		state.Incarnation = reader.Incarnation()
 		return errors.Join(err, tx.PutRelayState(reader.owner, state))
 	})
 }
@@ -174,10 +174,10 @@ func (c *Client) fetchNewMail(ctx context.Context, reader *mailboxReader) (size 
 	}
 	hasGap := false
 	copies := &copyFilter{client: c, remainingWait: maxCopyWait}
-	defer copies.releaseClaim()
+	defer copies.releaseLock()
 	isCopy := func(head []byte) (bool, error) { return copies.isCopy(ctx, head) }
 	err = reader.FetchFiltered(ctx, reader.lastUID, isCopy, func(batch []fetch.Message) error {
-		defer copies.releaseClaim()
+		defer copies.releaseLock()
 		if err := c.receiveBatch(ctx, reader.owner, reader.UIDValidity(), batch); err != nil {
 			return err
 		}

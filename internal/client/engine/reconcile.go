@@ -81,7 +81,7 @@ func (c *Client) readBeforeUpload(ctx context.Context) error {
 // listSteps returns the steps with which Run does the work of Sync, apart from that
 // on each mailbox. Goroutines that they start are added to workers.
 func (c *Client) listSteps(workers *sync.WaitGroup) []step {
-	isFirstPass := true
+	isFirstCall := true
 	watcher := &records.RecordWatcher{Client: c.Records, Workers: workers}
 	withoutForce := func(reconcile func(context.Context, bool) (time.Time, error)) func(context.Context) (time.Time, error) {
 		return func(ctx context.Context) (time.Time, error) { return reconcile(ctx, false) }
@@ -95,8 +95,8 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 			}
 			// A sibling may have written only copies that are not watched, and a restored
 			// profile lacks its own later changes.
-			force := c.hasRestoredRelay.Swap(false) || isFirstPass
-			isFirstPass = false
+			force := c.hasRestoredRelay.Swap(false) || isFirstCall
+			isFirstCall = false
 			return c.announceChange(ctx, move.Request{IsForced: force})
 		}},
 		{"move automatically", store.TopicOther, (&autoMover{Client: c}).reconcile},

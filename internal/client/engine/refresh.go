@@ -46,9 +46,9 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 	if _, err := c.Records.ExpireDrains(ctx); err != nil {
 		return err
 	}
-	var facts ledger.Facts
+	var ownRelays ledger.OwnRelays
 	mailboxes, err := profile.Read(c.Profile, func(tx *store.Tx) (_ []store.Mailbox, err error) {
-		if facts, err = tx.LoadFacts(); err != nil {
+		if ownRelays, err = tx.LoadOwnRelays(); err != nil {
 			return nil, err
 		}
 		return tx.ListMailboxes()
@@ -56,7 +56,7 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 	if err != nil {
 		return err
 	}
-	pass := c.newFetchPass(skipped)
+	fetcher := c.newMailboxFetcher(skipped)
 	var workers sync.WaitGroup
 	var isRunning, hasRead atomic.Bool
 	isSend, timeout := purpose != refreshForChange, purpose.getTimeout()
@@ -67,9 +67,9 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 	for _, mailbox := range mailboxes {
 		followed, isFollowed := c.followedMailboxes.Load(mailbox.Address)
 		switch {
-		case mailbox.Closing || !pass.skipped.Visit(mailbox.Address):
-		case isSend && !isFollowed && !facts.IsWorking(mailbox.Address) && facts.HasWorkingRoute():
-			pass.skipped.Add(mailbox.Address.Domain())
+		case mailbox.Closing || !fetcher.skipped.Visit(mailbox.Address):
+		case isSend && !isFollowed && !ownRelays.IsWorking(mailbox.Address) && ownRelays.HasWorkingRoute():
+			fetcher.skipped.Add(mailbox.Address.Domain())
 		default:
 			workers.Go(func() {
 				mailboxCtx := ctx
@@ -80,7 +80,7 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 				case isFollowed && followed.(*follower).fetchNow(mailboxCtx, timeout),
 					!isFollowed && purpose == refreshForQueue && c.waitForFollower(mailboxCtx, mailbox.Address):
 					isRunning.Store(true)
-				case pass.refreshMailbox(mailboxCtx, mailbox, timeout):
+				case fetcher.refreshMailbox(mailboxCtx, mailbox, timeout):
 					hasRead.Store(true)
 				default:
 					return
@@ -95,7 +95,7 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 	stragglerTimer.Stop()
 	// A change merges the whole record by itself, and Run reads it with each connection.
 	if !isRunning.Load() && isSend {
-		c.readAccountRecord(profile.WithSkipList(ctx, pass.skipped))
+		c.readAccountRecord(profile.WithSkipList(ctx, fetcher.skipped))
 	}
 	if isRunning.Load() || hasRead.Load() {
 		c.LogFailure(ctx, "check clock", c.checkExpiryClock(ctx))
@@ -119,7 +119,7 @@ func (c *Client) waitForFollower(ctx context.Context, owner profile.Address) boo
 
 // refreshMailbox reports whether it has read mailbox to its end within timeout. The connection
 // then stays open until ctx ends.
-func (p *fetchPass) refreshMailbox(ctx context.Context, mailbox store.Mailbox, timeout time.Duration) bool {
+func (p *mailboxFetcher) refreshMailbox(ctx context.Context, mailbox store.Mailbox, timeout time.Duration) bool {
 	c := p.client
 	fetchCtx, cancelFetch := context.WithTimeout(profile.WithSkipList(ctx, p.skipped), timeout)
 	defer cancelFetch()

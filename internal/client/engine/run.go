@@ -80,12 +80,12 @@ func (c *Client) reconcileSiblings(ctx context.Context) (time.Time, error) {
 	if due, err := c.Siblings.GetDueTime(); err != nil || due.IsZero() || due.After(c.Clock.Now()) {
 		return due, err
 	}
-	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+	ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
 	isUnread := func(relay ledger.Relay) bool {
 		_, isFollowed := c.followedMailboxes.Load(relay.Address)
 		return !isFollowed && !relay.IsFailing()
 	}
-	if err != nil || !facts.HasWorkingRoute() || slices.ContainsFunc(facts.Relays, isUnread) {
+	if err != nil || !ownRelays.HasWorkingRoute() || slices.ContainsFunc(ownRelays.Relays, isUnread) {
 		return c.Clock.Now().Add(retryInterval), err
 	}
 	return c.Siblings.Reconcile(ctx)

@@ -6,7 +6,7 @@ import (
 	"example.org/vostok/client/types"
 )
 
-func TestDeletionWithdrawsOnlyTheLastSightingOfAStranger(t *testing.T) {
+func TestDeletionWithdrawsOnlyLastSeenOfAStranger(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		interact func(user, stranger *testDevice)
@@ -25,7 +25,7 @@ func TestDeletionWithdrawsOnlyTheLastSightingOfAStranger(t *testing.T) {
 			stranger.deleteFirstMessage()
 			syncInTurn(user)
 			if contact, err := user.GetContact(stranger.Fingerprint()); err != nil || contact.LastSeen.IsZero() == test.isSeen {
-				t.Errorf("LastSeen = %v, expected a sighting: %t; error %v", contact.LastSeen, test.isSeen, err)
+				t.Errorf("LastSeen = %v, expected a time: %t; error %v", contact.LastSeen, test.isSeen, err)
 			}
 		})
 	}

@@ -48,8 +48,8 @@ func (c *Client) Sync(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.HTTPTransport.CloseIdleConnections()
-	pass := c.newFetchPass(&profile.SkipList{SkipsStragglers: true})
-	ctx = profile.WithSkipList(ctx, pass.skipped)
+	fetcher := c.newMailboxFetcher(&profile.SkipList{SkipsStragglers: true})
+	ctx = profile.WithSkipList(ctx, fetcher.skipped)
 	c.LogFailure(ctx, "verify overdue drains", c.Drains.VerifyOverdueDrains(ctx))
 	if err := c.Devices.CheckDeviceLinked(ctx); err != nil {
 		// The other devices may have been removed too, which links this one again.
@@ -58,7 +58,7 @@ func (c *Client) Sync(ctx context.Context) error {
 		}
 	}
 	// Fetching comes first, because it brings the contacts' newest addresses.
-	if _, err := pass.syncNewMailboxes(ctx); err != nil {
+	if _, err := fetcher.syncNewMailboxes(ctx); err != nil {
 		return err
 	}
 	if err := errors.Join(c.checkExpiryClock(ctx), c.admitJoiners(ctx, c.checkRemoval), c.Outgoing.Review(ctx)); err != nil {
@@ -67,7 +67,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	_, moveErr := (&autoMover{Client: c, hasFetched: true}).reconcile(ctx)
 	c.LogFailure(ctx, "move automatically", moveErr)
 	var queryErr error
-	if pass.hasReadCurrentMailbox() {
+	if fetcher.hasReadCurrentMailbox() {
 		_, queryErr = c.surveyDeliveries(ctx, outgoing.QueryOptions{IsForced: true})
 	}
 	if err := errors.Join(c.DropRelayFailure(ctx, "query deliveries", queryErr), c.Chat.RepeatEarlyEdits(ctx)); err != nil {
@@ -80,33 +80,33 @@ func (c *Client) Sync(ctx context.Context) error {
 	var submitter sync.WaitGroup
 	submitter.Go(func() { submitErr = c.Outgoing.SubmitOutgoing(ctx) })
 	reconcileErr := c.reconcileAccount(ctx, true)
-	fetchedCount := len(pass.errors)
-	mailboxes, listErr := pass.syncNewMailboxes(ctx)
+	fetchedCount := len(fetcher.errors)
+	mailboxes, listErr := fetcher.syncNewMailboxes(ctx)
 	submitter.Wait()
 	linkErr := c.Devices.CheckDeviceLinked(ctx) // It may request a comparison.
 	_, siblingErr := c.Siblings.Reconcile(ctx)
 	reconcileErr = errors.Join(reconcileErr, c.DropRelayFailure(ctx, "compare with siblings", siblingErr))
 	// The lookups may have found new addresses.
-	if hasNewMailbox := len(pass.errors) > fetchedCount; pass.hasReadCurrentMailbox() && (queryErr == nil || hasNewMailbox) {
+	if hasNewMailbox := len(fetcher.errors) > fetchedCount; fetcher.hasReadCurrentMailbox() && (queryErr == nil || hasNewMailbox) {
 		_, queryErr = c.Outgoing.QueryDeliveries(ctx, outgoing.QueryOptions{IsSurvey: hasNewMailbox})
 		reconcileErr = errors.Join(reconcileErr, c.DropRelayFailure(ctx, "query deliveries", queryErr))
 	}
 	// The steps above may have queued more, or found a relay that works.
-	if submitErr == nil || len(pass.errors) > fetchedCount {
+	if submitErr == nil || len(fetcher.errors) > fetchedCount {
 		submitErr = c.Outgoing.SubmitOutgoing(ctx)
 	}
 
 	syncErrors := []error{linkErr, c.syncChat(ctx), reconcileErr, listErr, submitErr, ctx.Err()}
 	for _, mailbox := range mailboxes {
 		if mailbox.Draining {
-			if err := *pass.errors[mailbox]; err != nil {
+			if err := *fetcher.errors[mailbox]; err != nil {
 				c.LogFailure(ctx, "fetch draining mailbox", fmt.Errorf("%w; if that relay is permanently down, 'vostok address forget %s' stops these attempts", err, mailbox.Address))
 			}
 		} else {
-			syncErrors = append(syncErrors, *pass.errors[mailbox])
+			syncErrors = append(syncErrors, *fetcher.errors[mailbox])
 		}
 	}
-	if slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool { return !mailbox.Draining && *pass.errors[mailbox] == nil }) {
+	if slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool { return !mailbox.Draining && *fetcher.errors[mailbox] == nil }) {
 		syncErrors = append(syncErrors, c.Records.AdoptBlocks(ctx))
 	}
 	return errors.Join(syncErrors...)
@@ -128,9 +128,9 @@ func (c *Client) checkRemoval(ctx context.Context) error {
 	return c.Devices.CheckDeviceLinked(ctx)
 }
 
-// fetchPass reads mailboxes in parallel, so that one relay that hangs delays the
+// mailboxFetcher reads mailboxes in parallel, so that one relay that hangs delays the
 // whole by at most profile.StragglerTimeout.
-type fetchPass struct {
+type mailboxFetcher struct {
 	client  *Client
 	errors  map[store.Mailbox]*error
 	skipped *profile.SkipList
@@ -141,14 +141,14 @@ type fetchPass struct {
 	markConnected func()
 }
 
-func (c *Client) newFetchPass(skipped *profile.SkipList) *fetchPass {
-	p := &fetchPass{client: c, skipped: skipped, errors: make(map[store.Mailbox]*error), connected: make(chan struct{})}
+func (c *Client) newMailboxFetcher(skipped *profile.SkipList) *mailboxFetcher {
+	p := &mailboxFetcher{client: c, skipped: skipped, errors: make(map[store.Mailbox]*error), connected: make(chan struct{})}
 	p.markConnected = sync.OnceFunc(func() { close(p.connected) })
 	return p
 }
 
-// syncNewMailboxes handles each mailbox that the pass has not, and returns all.
-func (p *fetchPass) syncNewMailboxes(ctx context.Context) ([]store.Mailbox, error) {
+// syncNewMailboxes handles each mailbox that the fetcher has not, and returns all.
+func (p *mailboxFetcher) syncNewMailboxes(ctx context.Context) ([]store.Mailbox, error) {
 	mailboxes, err := profile.Read(p.client.Profile, (*store.Tx).ListMailboxes)
 	var workers sync.WaitGroup
 	defer workers.Wait()
@@ -163,7 +163,7 @@ func (p *fetchPass) syncNewMailboxes(ctx context.Context) ([]store.Mailbox, erro
 }
 
 // hasReadCurrentMailbox reports whether a login to a current mailbox has succeeded.
-func (p *fetchPass) hasReadCurrentMailbox() bool {
+func (p *mailboxFetcher) hasReadCurrentMailbox() bool {
 	select {
 	case <-p.connected:
 		return true
@@ -173,7 +173,7 @@ func (p *fetchPass) hasReadCurrentMailbox() bool {
 }
 
 // openMailbox gives up on a straggler, and adds its relay to the skip list.
-func (p *fetchPass) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
+func (p *mailboxFetcher) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
 	timeout, err := p.client.selectStragglerTimeout(ctx, mailbox.Address)
 	if err != nil {
 		return nil, err
@@ -233,9 +233,9 @@ func (c *Client) selectStragglerTimeout(ctx context.Context, owner profile.Addre
 func (c *Client) readAccountRecord(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sendRefreshTimeout)
 	defer cancel()
-	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+	ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
 	if err == nil {
-		err = c.readSiblingChanges(ctx, facts)
+		err = c.readSiblingChanges(ctx, ownRelays)
 	}
 	c.LogFailure(ctx, "read account record", err)
 }
@@ -243,12 +243,12 @@ func (c *Client) readAccountRecord(ctx context.Context) {
 // readSiblingChanges merges one copy of the account record, so that no relay that hangs
 // can delay it. Siblings write to all copies. An only device reads too, because a restore
 // adds a sibling without its knowledge.
-func (c *Client) readSiblingChanges(ctx context.Context, facts ledger.Facts) error {
+func (c *Client) readSiblingChanges(ctx context.Context, ownRelays ledger.OwnRelays) error {
 	a, err := c.Records.ReadAccount()
-	if err != nil || !facts.HasWorkingRoute() {
+	if err != nil || !ownRelays.HasWorkingRoute() {
 		return err
 	}
-	results, err := c.Records.NewRecordProxy().MergeCopies(ctx, a, []string{facts.ListRoutes("")[0].Domain()})
+	results, err := c.Records.NewRecordProxy().MergeCopies(ctx, a, []string{ownRelays.ListRoutes("")[0].Domain()})
 	if err != nil {
 		return err
 	}

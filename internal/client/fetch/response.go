@@ -14,8 +14,8 @@ import (
 const (
 	// maxTextSize bounds a response without its literals, in bytes.
 	maxTextSize = 64 << 10
-	// literalMark stands for a literal in the text of a response.
-	literalMark = "\x00"
+	// literalPlaceholder stands for a literal in the text of a response.
+	literalPlaceholder = "\x00"
 )
 
 // response is one response of the server (RFC 9051, section 7).
@@ -36,7 +36,7 @@ func readResponse(reader *bufio.Reader) (result response, err error) {
 			if piece, isPartial, err = reader.ReadLine(); err != nil {
 				return result, err
 			}
-			if text = append(text, piece...); len(text) > maxTextSize || bytes.Contains(piece, []byte(literalMark)) {
+			if text = append(text, piece...); len(text) > maxTextSize || bytes.Contains(piece, []byte(literalPlaceholder)) {
 				return result, fmt.Errorf("response exceeds %d bytes or holds a NUL", maxTextSize)
 			}
 		}
@@ -58,7 +58,7 @@ func readResponse(reader *bufio.Reader) (result response, err error) {
 		if err != nil {
 			return result, err
 		}
-		text, result.literals = append(text[:start], literalMark...), append(result.literals, literal)
+		text, result.literals = append(text[:start], literalPlaceholder...), append(result.literals, literal)
 	}
 	result.tag, result.text, _ = strings.Cut(string(text), " ")
 	return result, nil
@@ -150,13 +150,13 @@ func parseFetch(list string, literals [][]byte) (data fetchData, err error) {
 			data.ArrivedAt = arrivedAt.UTC()
 		case strings.HasPrefix(name, "BODY[]") && !strings.EqualFold(value, "NIL"):
 			data.hasBody, data.isPartial = true, name != "BODY[]"
-			if value == literalMark {
+			if value == literalPlaceholder {
 				data.Raw = literals[0]
 			} else {
 				data.Raw = append([]byte{}, unquoter.Replace(strings.TrimSuffix(strings.TrimPrefix(value, `"`), `"`))...)
 			}
 		}
-		literals = literals[strings.Count(name+value, literalMark):]
+		literals = literals[strings.Count(name+value, literalPlaceholder):]
 	}
 	if err != nil {
 		return data, fmt.Errorf("malformed FETCH response: %w", err)

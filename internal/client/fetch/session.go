@@ -76,7 +76,7 @@ type Session struct {
 	// deviceCursors has the arguments of XCURSORS.
 	deviceCursors string
 	lineage       api.Lineage
-	epoch         string
+	incarnation   string
 	relayTime     time.Time
 	isRemoved     bool
 	listing       listing
@@ -205,7 +205,7 @@ func (s *Session) applyCode(name, arguments string) {
 			s.relayTime = time.UnixMilli(int64(milliseconds))
 		}
 	case "XEPOCH":
-		s.epoch = arguments
+		s.incarnation = arguments
 	}
 }
 
@@ -240,8 +240,8 @@ func (s *Session) UIDValidity() uint32 { return readLocked(s, &s.uidValidity) }
 // IsRemoved reports whether a Vostok relay drains the address, or has retired it.
 func (s *Session) IsRemoved() bool { return readLocked(s, &s.isRemoved) }
 
-// Epoch changes when a Vostok relay may have lost state. Other relays have none.
-func (s *Session) Epoch() string { return readLocked(s, &s.epoch) }
+// Incarnation changes when a Vostok relay may have lost state. Other relays have none.
+func (s *Session) Incarnation() string { return readLocked(s, &s.incarnation) }
 
 // GetRelayTime returns the relay's clock at the login, or zero if the relay has not told it.
 func (s *Session) GetRelayTime() time.Time { return readLocked(s, &s.relayTime) }

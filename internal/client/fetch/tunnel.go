@@ -150,7 +150,7 @@ func (s *Session) callAPI(ctx context.Context, route Route, method, target strin
 	call := &command{text: prefix + quote(method) + " " + quote(target), literal: body, isAsync: route == RouteAsync, onData: func(next response) bool {
 		rest, isReply := strings.CutPrefix(next.text, prefix)
 		if isReply && len(next.literals) == 1 {
-			rest = strings.TrimSuffix(rest, " "+literalMark)
+			rest = strings.TrimSuffix(rest, " "+literalPlaceholder)
 			status, _ = strconv.Atoi(rest[strings.LastIndexByte(rest, ' ')+1:])
 			content = next.literals[0]
 		}

@@ -48,7 +48,7 @@ func (d *decider) applyAnswers() {
 		d.closeDelivery()
 	case d.Receipt.Address == "" || d.hasVostokAnswer():
 		d.applyNegativeAnswers()
-	case d.input.Facts.HasFailingRoute():
+	case d.input.OwnRelays.HasFailingRoute():
 		d.scheduleQuery() // The failing relay may answer queries.
 	default:
 		// The user has only stock relays, so only a notification can void the receipt.

@@ -68,8 +68,8 @@ type Input struct {
 	// ListedAt is the date of that list on the recipient's clock. With the zero value, only an answer closes a delivery after a move.
 	ListedAt time.Time
 
-	Facts   Facts
-	Domains Domains
+	OwnRelays OwnRelays
+	Domains   Domains
 	// IsForced makes a query due before the end of its backoff.
 	IsForced bool
 	// Answers is nil until the caller has made the query of Decision.NeedsQuery, and Domains is from the same reports.
@@ -264,9 +264,9 @@ func (d *decider) decideHandover() {
 func (d *decider) decideSubmission() {
 	d.Via = d.Resend.Via
 	if len(d.TooLargeFor) > 0 {
-		routes := d.input.Facts.ListRoutes(d.Via)
+		routes := d.input.OwnRelays.ListRoutes(d.Via)
 		index := slices.IndexFunc(routes, func(via address.Address) bool {
-			return d.input.Facts.IsWorking(via) && !slices.Contains(d.TooLargeFor, via)
+			return d.input.OwnRelays.IsWorking(via) && !slices.Contains(d.TooLargeFor, via)
 		})
 		if index < 0 {
 			d.State, d.Reason, d.Via = StateRefused, cmp.Or(d.Reason, "too large for your relay"), ""
@@ -283,14 +283,14 @@ func (d *decider) decideSubmission() {
 	d.deriveState()
 }
 
-// computeDigest stands for the facts whose change may change an answer.
+// computeDigest stands for the inputs whose change may change an answer.
 func (d *decider) computeDigest() uint32 {
 	var text []byte
 	for _, listed := range d.input.Addresses {
 		domain := d.input.Domains[listed.Address.Domain()]
 		text = fmt.Append(text, listed.Address, listed.IsFlagged, domain.State, domain.Lineage.GetEpoch())
 	}
-	for _, relay := range d.input.Facts.Relays {
+	for _, relay := range d.input.OwnRelays.Relays {
 		text = fmt.Append(text, relay.Address, relay.IsFailing())
 	}
 	return crc32.ChecksumIEEE(text) | 1
@@ -304,7 +304,7 @@ func (d *decider) computeQueryTime() time.Time {
 	return d.computeDueTime(d.Query.At, max(d.Query.RetryAfter, Lookup{Count: d.Query.Count}.computeInterval()))
 }
 
-// scheduleQuery asks at once after a change of the facts, and otherwise with the backoff of lookups. While no
+// scheduleQuery asks at once after a change of the inputs, and otherwise with the backoff of lookups. While no
 // listed domain is reachable it asks at most once, because the state of the domains then gives the answer.
 func (d *decider) scheduleQuery() {
 	if digest := d.computeDigest(); d.Query.Digest == 0 {

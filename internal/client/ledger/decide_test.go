@@ -27,8 +27,8 @@ type scenario struct {
 func newScenario(t *testing.T) *scenario {
 	return &scenario{t: t, Decision: Decision{Delivery: Delivery{IsNew: true}}, input: Input{
 		Now: now, MaxLatency: 10 * time.Second, Addresses: []ListedAddress{{Address: old}},
-		Facts:   Facts{Relays: []Relay{{Address: first, IsCurrent: true}, {Address: second, IsCurrent: true}}},
-		Domains: Domains{old.Domain(): upDomain, moved.Domain(): upDomain},
+		OwnRelays: OwnRelays{Relays: []Relay{{Address: first, IsCurrent: true}, {Address: second, IsCurrent: true}}},
+		Domains:   Domains{old.Domain(): upDomain, moved.Domain(): upDomain},
 	}}
 }
 

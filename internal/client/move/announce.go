@@ -30,7 +30,7 @@ const (
 
 	// groupsTimeout limits the download of recipients, in real time.
 	groupsTimeout = 3 * time.Minute
-	// maxPlans lets a pass try each of the account's relays. maxRestarts bounds how
+	// maxPlans lets a reconciliation try each of the account's relays. maxRestarts bounds how
 	// often it follows a sibling's newer version.
 	maxPlans    = 2 * api.MaxAddresses
 	maxRestarts = 3
@@ -59,17 +59,17 @@ func (c *Service) ReconcileAnnouncements(ctx context.Context, request Request) (
 		return time.Time{}, err
 	}
 	defer unlock()
-	return (&pass{Service: c, Request: request, proxy: c.Records.NewRecordProxy()}).run(ctx)
+	return (&reconciliation{Service: c, Request: request, proxy: c.Records.NewRecordProxy()}).run(ctx)
 }
 
-// pass is one reconciliation. Its caller holds announcementLockName, which only saves
-// duplicate work: concurrent passes are as safe as sibling devices.
-type pass struct {
+// reconciliation is one call of ReconcileAnnouncements. Its caller holds announcementLockName, which only saves
+// duplicate work: concurrent reconciliations are as safe as sibling devices.
+type reconciliation struct {
 	*Service
 	Request
 	proxy       *records.RecordProxy
 	releasesNow bool
-	// hasSaved means that the pass has just saved a change, and so has merged the account
+	// hasSaved means that the reconciliation has just saved a change, and so has merged the account
 	// record and measured the clock. created is the address that it added on a Vostok
 	// relay, and firstVersion is set if the change starts a burst.
 	hasSaved     bool
@@ -83,11 +83,11 @@ type pass struct {
 	// writtenCopies has the copies of the account record that uploads have written since the last save.
 	writtenCopies []announce.CopyResult
 
-	account  *announce.Account
-	keys     releaseKeys
-	contacts []announce.Contact
-	book     *announce.Book
-	evidence *announce.Evidence
+	account      *announce.Account
+	keys         releaseKeys
+	contacts     []announce.Contact
+	contactIndex *announce.ContactIndex
+	evidence     *announce.Evidence
 	// storedEvidence is as it was loaded, and watchedDomains the result of ListDomains then.
 	storedEvidence []byte
 	watchedDomains []string
@@ -98,9 +98,9 @@ type pass struct {
 	assessment *announce.Assessment
 }
 
-func (p *pass) getTime() time.Time { return p.Records.GetCorrectedTime(p.account) }
+func (p *reconciliation) getTime() time.Time { return p.Records.GetCorrectedTime(p.account) }
 
-func (p *pass) run(ctx context.Context) (next time.Time, err error) {
+func (p *reconciliation) run(ctx context.Context) (next time.Time, err error) {
 	if err := p.completeAccount(ctx); err != nil {
 		return time.Time{}, err
 	}
@@ -143,7 +143,7 @@ func (p *pass) run(ctx context.Context) (next time.Time, err error) {
 }
 
 // completeAccount adds an interrupted change to the account state and, if that has a record, the new blocks and deletions.
-func (p *pass) completeAccount(ctx context.Context) error {
+func (p *reconciliation) completeAccount(ctx context.Context) error {
 	a, err := p.adoptProposal(ctx)
 	if err != nil || !a.NeedsAccountRecord() {
 		return err
@@ -160,7 +160,7 @@ func (p *pass) completeAccount(ctx context.Context) error {
 
 // supersedeFirstRelease makes the first uploads of a version outrank the release record that
 // went with its change, unless they are known to be equal. No holder lists that record yet.
-func (p *pass) supersedeFirstRelease(steps []announce.Step) {
+func (p *reconciliation) supersedeFirstRelease(steps []announce.Step) {
 	for index := range steps {
 		if step := &steps[index]; !p.evidence.IsConfirmed && (!p.hasSaved || !slices.Equal(step.Skip, p.attachedSkip)) {
 			step.Revision += uint32(release.MaxTags) + 1
@@ -168,14 +168,14 @@ func (p *pass) supersedeFirstRelease(steps []announce.Step) {
 	}
 }
 
-func (p *pass) hasSeenNewerVersion() bool {
+func (p *reconciliation) hasSeenNewerVersion() bool {
 	return slices.ContainsFunc(p.answers, func(answer announce.Answer) bool {
 		return len(answer.Uploads) > 0 && answer.Uploads[len(answer.Uploads)-1].Version > p.evidence.Version
 	})
 }
 
-// hasSharedState reports whether any copy of the account record had the state when the pass read it.
-func (p *pass) hasSharedState() bool {
+// hasSharedState reports whether any copy of the account record had the state when the reconciliation read it.
+func (p *reconciliation) hasSharedState() bool {
 	if p.account == nil {
 		return true
 	}
@@ -184,7 +184,7 @@ func (p *pass) hasSharedState() bool {
 }
 
 // load reads the account, and the contacts and the evidence unless the list never changed.
-func (p *pass) load(ctx context.Context) (err error) {
+func (p *reconciliation) load(ctx context.Context) (err error) {
 	p.evidence, p.answers, p.assessment = nil, nil, nil
 	if p.account, err = p.Records.ReadAccount(); err != nil || p.account.State.RequiredVersion() == 0 {
 		return err
@@ -214,26 +214,26 @@ func loadEvidence(tx *store.Tx) (*announce.Evidence, error) {
 	return &evidence, err
 }
 
-func (p *pass) tagContacts() {
+func (p *reconciliation) tagContacts() {
 	contacts := p.account.CorrectContactAges(p.contacts, p.Clock.Now())
-	p.book = announce.NewBook(contacts, p.keys.newTagger(), p.account.State.GetRelease(), p.account.State.GetLatestListTime())
+	p.contactIndex = announce.NewContactIndex(contacts, p.keys.newTagger(), p.account.State.GetRelease(), p.account.State.GetLatestListTime())
 }
 
-func (p *pass) assess() { p.assessAnswers(nil) }
+func (p *reconciliation) assess() { p.assessAnswers(nil) }
 
 // assessAnswers takes the answers to the evidence's questions.
-func (p *pass) assessAnswers(answers map[cert.Fingerprint]ledger.Answers) {
+func (p *reconciliation) assessAnswers(answers map[cert.Fingerprint]ledger.Answers) {
 	p.input.Now = p.getTime()
-	p.evidence.Track(p.account, p.book, p.input, answers)
-	p.assessment = p.evidence.Assess(p.account, p.book, p.answers, p.GetTimers(), p.getTime())
+	p.evidence.Track(p.account, p.contactIndex, p.input, answers)
+	p.assessment = p.evidence.Assess(p.account, p.contactIndex, p.answers, p.GetTimers(), p.getTime())
 }
 
-func (p *pass) isImmediate() bool {
+func (p *reconciliation) isImmediate() bool {
 	return p.releasesNow || p.account.State.EndsHold(p.account.State.GetLastListChange())
 }
 
 // announceVersion returns the corrected time of the next requests.
-func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) {
+func (p *reconciliation) announceVersion(ctx context.Context) (next time.Time, err error) {
 	if err := p.load(ctx); err != nil || p.evidence == nil {
 		return time.Time{}, err
 	}
@@ -274,7 +274,7 @@ func (p *pass) announceVersion(ctx context.Context) (next time.Time, err error) 
 }
 
 // hasLostHolder reports whether a holder has begun to fail since the last requests.
-func (p *pass) hasLostHolder(tx *store.Tx) (bool, error) {
+func (p *reconciliation) hasLostHolder(tx *store.Tx) (bool, error) {
 	checkedAt := records.ConvertToDeviceTime(p.account, p.evidence.CheckedAt)
 	for holder, report := range p.evidence.Reports {
 		if report.Upload == nil || !report.Failure.Since.IsZero() {
@@ -287,8 +287,8 @@ func (p *pass) hasLostHolder(tx *store.Tx) (bool, error) {
 	return false, nil
 }
 
-// saveIfChanged is for a pass without requests, in which contacts, domains or time can still change a decision.
-func (p *pass) saveIfChanged(ctx context.Context) error {
+// saveIfChanged is for a reconciliation without requests, in which contacts, domains or time can still change a decision.
+func (p *reconciliation) saveIfChanged(ctx context.Context) error {
 	encoded, err := json.Marshal(p.evidence)
 	if err != nil || p.assessment.Stage == p.account.GetStage() && bytes.Equal(encoded, p.storedEvidence) && slices.Equal(p.assessment.Domains, p.watchedDomains) {
 		return err
@@ -296,7 +296,7 @@ func (p *pass) saveIfChanged(ctx context.Context) error {
 	return p.save(ctx)
 }
 
-func (p *pass) save(ctx context.Context) error {
+func (p *reconciliation) save(ctx context.Context) error {
 	return p.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
 		if a.State.Merge(p.account.State); len(p.writtenCopies) > 0 {
 			announce.ApplyCopies(a, p.writtenCopies, now)
@@ -323,7 +323,7 @@ func (p *pass) save(ctx context.Context) error {
 }
 
 // reloadContacts reports whether that has changed the pending addresses.
-func (p *pass) reloadContacts(ctx context.Context) (hasChanged bool, err error) {
+func (p *reconciliation) reloadContacts(ctx context.Context) (hasChanged bool, err error) {
 	pending := p.assessment.ListPendingTags()
 	if p.contacts, err = p.readContacts(ctx); err != nil {
 		return false, err
@@ -334,7 +334,7 @@ func (p *pass) reloadContacts(ctx context.Context) (hasChanged bool, err error) 
 }
 
 // uploadPending uploads until the holders have everything. failure says why they do not.
-func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
+func (p *reconciliation) uploadPending(ctx context.Context) (failure, err error) {
 	var served []address.Address
 	for range maxPlans {
 		hold := p.evidence.ComputeHold(p.isImmediate(), p.GetTimers(), p.getTime())
@@ -389,7 +389,7 @@ func (p *pass) uploadPending(ctx context.Context) (failure, err error) {
 
 // sendUpload repeats a request that fails without a reply once, so that one lost packet
 // causes no failover.
-func (p *pass) sendUpload(ctx context.Context, mailbox announce.Mailbox, upload api.Upload) (announce.Answer, error) {
+func (p *reconciliation) sendUpload(ctx context.Context, mailbox announce.Mailbox, upload api.Upload) (announce.Answer, error) {
 	answer := announce.Answer{Mailbox: mailbox}
 	write, written, err := p.proxy.BuildPostponedWrite(p.account, mailbox.Address.Domain())
 	if upload.RecordWrite = write; err != nil {
@@ -429,7 +429,7 @@ func (p *pass) sendUpload(ctx context.Context, mailbox announce.Mailbox, upload 
 
 // computeUploadTimeout grows with the upload, so that a relay that hangs delays a small
 // one's failover by seconds, and a large one passes at 100 kbit/s.
-func (p *pass) computeUploadTimeout(upload api.Upload) time.Duration {
+func (p *reconciliation) computeUploadTimeout(upload api.Upload) time.Duration {
 	const timePerRecipient = 12 * time.Millisecond
 	return profile.APITimeout + time.Duration(upload.CountRecipients())*timePerRecipient
 }

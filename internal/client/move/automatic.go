@@ -40,7 +40,7 @@ func (c *Service) proposeCredentials(edit listEdit) api.Credentials {
 
 // prepareReplacement gives change its ID, and merges the account record once more: during the
 // sign-up, a sibling may have moved to another relay.
-func (p *pass) prepareReplacement(ctx context.Context, change *account.Change) error {
+func (p *reconciliation) prepareReplacement(ctx context.Context, change *account.Change) error {
 	if err := p.MergeAccountRecord(ctx); err != nil {
 		return err
 	}

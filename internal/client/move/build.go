@@ -22,24 +22,24 @@ import (
 
 // releaseKeys derives the secrets of an account's uploads. Every device gets the same.
 type releaseKeys struct {
-	identity *cert.Identity
-	epoch    string
+	identity   *cert.Identity
+	rotationID string
 }
 
 func (c *Service) deriveKeys(a *announce.Account) releaseKeys {
-	return releaseKeys{c.Identity, a.ComputeKeyEpoch()}
+	return releaseKeys{c.Identity, a.ComputeKeyRotationID()}
 }
 
 func (k releaseKeys) newTagger() *release.Tagger {
-	return release.NewTagger(k.identity.DeriveSecret("release tags " + k.epoch))
+	return release.NewTagger(k.identity.DeriveSecret("release tags " + k.rotationID))
 }
 
 func (k releaseKeys) deriveEncryptionKey() [32]byte {
-	return k.identity.DeriveSecret("release encryption " + k.epoch)
+	return k.identity.DeriveSecret("release encryption " + k.rotationID)
 }
 
 func (k releaseKeys) deriveReleaseSigner() record.Signer {
-	return record.NewSigner(k.identity.DeriveSecret("release signing " + k.epoch))
+	return record.NewSigner(k.identity.DeriveSecret("release signing " + k.rotationID))
 }
 
 func (k releaseKeys) deriveProgressSeed(version uint32) [32]byte {
@@ -103,7 +103,7 @@ func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact
 
 // buildChunks encrypts sessionKey to each address of recipients. Each result has the
 // recipients of one chunk, in random order, and neither a key ID nor a payload.
-func (p *pass) buildChunks(sessionKey keyupdate.SessionKey, recipients []announce.Recipient) ([]api.Group, error) {
+func (p *reconciliation) buildChunks(sessionKey keyupdate.SessionKey, recipients []announce.Recipient) ([]api.Group, error) {
 	contacts := make([]keyupdate.Contact, len(recipients))
 	key, ids := account.NewDeliveryKey(p.Identity), make([][]api.DeliveryID, len(recipients))
 	for index, recipient := range recipients {
@@ -129,7 +129,7 @@ func (p *pass) buildChunks(sessionKey keyupdate.SessionKey, recipients []announc
 }
 
 // buildPayloads encrypts the user's certificate for mail from sender.
-func (p *pass) buildPayloads(sessionKey keyupdate.SessionKey, sender address.Address) (keyupdate.Payloads, error) {
+func (p *reconciliation) buildPayloads(sessionKey keyupdate.SessionKey, sender address.Address) (keyupdate.Payloads, error) {
 	certificate, err := p.Records.Certify(p.account.State)
 	if err != nil {
 		return keyupdate.Payloads{}, err
@@ -159,7 +159,7 @@ func partitionRecipients(recipients []announce.Recipient) (partitions [][]announ
 
 // buildGroups returns one group per partition and SEIPD version for the recipients of plan,
 // and the groups of its sources. None has a payload yet.
-func (p *pass) buildGroups(ctx context.Context, plan announce.Plan) (groups []api.Group, err error) {
+func (p *reconciliation) buildGroups(ctx context.Context, plan announce.Plan) (groups []api.Group, err error) {
 	for partitionIndex, partition := range partitionRecipients(plan.Recipients) {
 		id := p.keys.deriveSetKeyID(p.evidence.Version, p.account.State.ListAddresses(), partitionIndex)
 		if plan.IsAddition {
@@ -187,7 +187,7 @@ func (p *pass) buildGroups(ctx context.Context, plan announce.Plan) (groups []ap
 	return groups, nil
 }
 
-func (p *pass) fetchGroups(ctx context.Context, source announce.Source) (groups []api.Group, err error) {
+func (p *reconciliation) fetchGroups(ctx context.Context, source announce.Source) (groups []api.Group, err error) {
 	ctx, cancel := context.WithTimeout(ctx, groupsTimeout)
 	defer cancel()
 	key := account.NewDeliveryKey(p.Identity)
@@ -203,7 +203,7 @@ func (p *pass) fetchGroups(ctx context.Context, source announce.Source) (groups 
 		for _, group := range listed {
 			// An older version's counter can make a known address seem to be one that only a sibling has.
 			group.Recipients = slices.DeleteFunc(group.Recipients, func(recipient api.TaggedRecipient) bool {
-				return source.Version != p.evidence.Version && p.book.Contains(recipient.Tag)
+				return source.Version != p.evidence.Version && p.contactIndex.Contains(recipient.Tag)
 			})
 			for index := 0; index < len(group.Recipients) && source.Version != p.evidence.Version; index++ {
 				// If the contact has a salt, a sibling's recheck finds this ID absent, and repeats the update.
@@ -217,7 +217,7 @@ func (p *pass) fetchGroups(ctx context.Context, source announce.Source) (groups 
 
 // buildUpload takes the missing recipients of step from groups, each from the first
 // that has it, and adds the payloads for the relay of step.
-func (p *pass) buildUpload(step announce.Step, groups []api.Group) (api.Upload, error) {
+func (p *reconciliation) buildUpload(step announce.Step, groups []api.Group) (api.Upload, error) {
 	upload, err := p.newUpload(p.account, step)
 	if err != nil {
 		return upload, err

@@ -14,7 +14,7 @@ import (
 
 // findReachedContacts maps a contact to true if their mailbox has an ID of questions, and otherwise to false
 // if their relay has found one absent. After a failure it has no entry.
-func (p *pass) findReachedContacts(ctx context.Context, questions []announce.Question) map[cert.Fingerprint]bool {
+func (p *reconciliation) findReachedContacts(ctx context.Context, questions []announce.Question) map[cert.Fingerprint]bool {
 	result, err := query.Ask(ctx, p.Profile, buildQuery(nil, questions))
 	p.LogFailure(ctx, "query the updates of an earlier change", err)
 	reached := map[cert.Fingerprint]bool{}
@@ -30,8 +30,8 @@ func (p *pass) findReachedContacts(ctx context.Context, questions []announce.Que
 }
 
 // endHoldAfterLostBurst releases the required version at once if the holders of the previous burst have failed before
-// they had delivered it. It reports whether a further pass has to check that.
-func (p *pass) endHoldAfterLostBurst(ctx context.Context) (needsCheck bool) {
+// they had delivered it. It reports whether a further reconciliation has to check that.
+func (p *reconciliation) endHoldAfterLostBurst(ctx context.Context) (needsCheck bool) {
 	questions, needsCheck := p.evidence.ListFailoverQuestions(p.account, p.assessment, p.answers, account.NewDeliveryKey(p.Identity), p.GetTimers(), p.getTime())
 	if len(questions) > 0 && slices.Contains(slices.Collect(maps.Values(p.findReachedContacts(ctx, questions))), false) {
 		p.releasesNow = true
@@ -40,9 +40,9 @@ func (p *pass) endHoldAfterLostBurst(ctx context.Context) (needsCheck bool) {
 	return needsCheck
 }
 
-// uploadEarlierRedirects reports whether a further pass may find more to upload soon. A relay's
+// uploadEarlierRedirects reports whether a further reconciliation may find more to upload soon. A relay's
 // failure is no error: the required version reaches those contacts too.
-func (p *pass) uploadEarlierRedirects(ctx context.Context) (needsCheck bool, err error) {
+func (p *reconciliation) uploadEarlierRedirects(ctx context.Context) (needsCheck bool, err error) {
 	redirect, needsCheck := p.evidence.PlanEarlierRedirects(p.account, p.assessment, p.answers, nil, p.GetTimers(), p.getTime())
 	if len(redirect.Plan.Steps) > 0 {
 		reached := p.findReachedContacts(ctx, redirect.ListQuestions(account.NewDeliveryKey(p.Identity)))
@@ -51,7 +51,7 @@ func (p *pass) uploadEarlierRedirects(ctx context.Context) (needsCheck bool, err
 	if len(redirect.Plan.Steps) == 0 {
 		return needsCheck, nil
 	}
-	earlier := &pass{Service: p.Service, proxy: p.proxy, account: redirect.Account, keys: p.keys, evidence: &announce.Evidence{Version: redirect.Account.State.RequiredVersion()}}
+	earlier := &reconciliation{Service: p.Service, proxy: p.proxy, account: redirect.Account, keys: p.keys, evidence: &announce.Evidence{Version: redirect.Account.State.RequiredVersion()}}
 	groups, err := earlier.buildGroups(ctx, redirect.Plan)
 	if err != nil {
 		return false, err

@@ -14,7 +14,7 @@ import (
 )
 
 // gatherAnswers asks as few relays as decide what is pending and who can hold it.
-func (p *pass) gatherAnswers(ctx context.Context) {
+func (p *reconciliation) gatherAnswers(ctx context.Context) {
 	mailboxes := p.account.ListMailboxes()
 	selectMailboxes := func(isSelected func(announce.Mailbox) bool) []announce.Mailbox {
 		return slices.DeleteFunc(slices.Clone(mailboxes), func(mailbox announce.Mailbox) bool { return !isSelected(mailbox) })
@@ -32,12 +32,12 @@ func (p *pass) gatherAnswers(ctx context.Context) {
 		}
 	}
 	if slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return answer.Err == nil || answer.IsUnsupported() }) {
-		p.evidence.UseSummary(p.account, p.book)
+		p.evidence.UseSummary(p.account, p.contactIndex)
 	}
 }
 
 // askRetiredHolders reads the deliveries of holders whose drains ended while the device was off.
-func (p *pass) askRetiredHolders(ctx context.Context) {
+func (p *reconciliation) askRetiredHolders(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
 	defer cancel()
 	for _, login := range p.evidence.ListRetiredHolders(p.account, p.GetTimers()) {
@@ -60,7 +60,7 @@ func (p *pass) askRetiredHolders(ctx context.Context) {
 //
 // A device that was off may know a contact only at an address that they have left, while
 // another device has reached them at the new one. So new recipients need a fetch first.
-func (p *pass) gatherEvidence(ctx context.Context) error {
+func (p *reconciliation) gatherEvidence(ctx context.Context) error {
 	if !p.HasFetched && p.evidence.IsConfirmed && p.assessment.HasNewRecipients() {
 		return ErrNeedsFetch
 	}
@@ -90,25 +90,25 @@ func (p *pass) gatherEvidence(ctx context.Context) error {
 }
 
 // isSettled reports whether the answers so far leave nothing to upload anywhere.
-func (p *pass) isSettled() bool {
+func (p *reconciliation) isSettled() bool {
 	p.assess()
 	return p.assessment.IsComplete() && !p.evidence.HoldEnd.IsZero()
 }
 
-func (p *pass) applyHold() {
+func (p *reconciliation) applyHold() {
 	p.evidence.SetHold(p.account, p.answers, p.isImmediate(), p.GetTimers(), p.getTime())
 	p.assess()
 }
 
-func (p *pass) hasUsableAnswer() bool {
+func (p *reconciliation) hasUsableAnswer() bool {
 	return slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return p.evidence.IsUsable(answer, p.GetTimers()) })
 }
 
-func (p *pass) findAnswer(mailbox announce.Mailbox) int {
+func (p *reconciliation) findAnswer(mailbox announce.Mailbox) int {
 	return slices.IndexFunc(p.answers, func(answer announce.Answer) bool { return answer.Mailbox.Address == mailbox.Address })
 }
 
-func (p *pass) applyAnswer(answer announce.Answer) {
+func (p *reconciliation) applyAnswer(answer announce.Answer) {
 	p.evidence.ApplyAnswer(answer, p.getTime())
 	if index := p.findAnswer(answer.Mailbox); index >= 0 {
 		p.answers[index] = answer
@@ -121,9 +121,9 @@ func (p *pass) applyAnswer(answer announce.Answer) {
 	})
 }
 
-// askRelays asks, concurrently, those of mailboxes that the pass has not asked. Once a
+// askRelays asks, concurrently, those of mailboxes that the reconciliation has not asked. Once a
 // usable relay has answered, a draining one without the upload gets only the hedge delay.
-func (p *pass) askRelays(ctx context.Context, mailboxes []announce.Mailbox) {
+func (p *reconciliation) askRelays(ctx context.Context, mailboxes []announce.Mailbox) {
 	mailboxes = slices.DeleteFunc(slices.Clone(mailboxes), func(mailbox announce.Mailbox) bool { return p.findAnswer(mailbox) >= 0 })
 	ctx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
 	defer cancel()
@@ -156,7 +156,7 @@ func (p *pass) askRelays(ctx context.Context, mailboxes []announce.Mailbox) {
 
 // askRelay lists the relay's uploads. Unless they are all delivered, it also reads the
 // version's progress and release records through the relay, which shows whether it can connect out.
-func (p *pass) askRelay(ctx context.Context, mailbox announce.Mailbox) announce.Answer {
+func (p *reconciliation) askRelay(ctx context.Context, mailbox announce.Mailbox) announce.Answer {
 	answer := announce.Answer{Mailbox: mailbox}
 	if mailbox.Address != p.created {
 		list, err := p.API.ListUploads(ctx, mailbox.Credentials, false)

@@ -83,7 +83,7 @@ type listEdit struct {
 // SavedChange is a change whose updates no relay has yet. It holds a lock until Announce
 // returns, so the caller must call that.
 type SavedChange struct {
-	pass   *pass
+	pass   *reconciliation
 	result types.ChangeResult
 	unlock func()
 	// saveErr is set if the change is only proposed.
@@ -102,7 +102,7 @@ func (c *Service) changeList(ctx context.Context, options types.MoveOptions, pla
 		return nil, err
 	}
 	request := Request{IsForced: true, HasFetched: true}
-	saved := &SavedChange{pass: &pass{Service: c, Request: request, proxy: c.Records.NewRecordProxy(), releasesNow: options.Now}, unlock: unlock}
+	saved := &SavedChange{pass: &reconciliation{Service: c, Request: request, proxy: c.Records.NewRecordProxy(), releasesNow: options.Now}, unlock: unlock}
 	if saved.result, err = saved.pass.saveChange(ctx, options, plan); errors.Is(err, errOnlyProposed) {
 		saved.saveErr = err
 	} else if err != nil {
@@ -164,7 +164,7 @@ func (c *Service) MergeAccountRecord(ctx context.Context) error {
 }
 
 // saveChange creates the new address, if any, and commits the change.
-func (p *pass) saveChange(ctx context.Context, options types.MoveOptions, plan func([]address.Address) listEdit) (types.ChangeResult, error) {
+func (p *reconciliation) saveChange(ctx context.Context, options types.MoveOptions, plan func([]address.Address) listEdit) (types.ChangeResult, error) {
 	c := p.Service
 	a, err := c.adoptProposal(ctx)
 	if err != nil {
@@ -207,7 +207,7 @@ func (p *pass) saveChange(ctx context.Context, options types.MoveOptions, plan f
 	offsets, measured := make(map[string]time.Duration), c.Clock.Mark()
 	candidates := c.Records.NewCandidates()
 	var signUpTime time.Time
-	var signUpMark clock.Mark
+	var signUpReading clock.Reading
 	if edit.addedDomain != "" {
 		// The address must exist before any contact can learn it.
 		var login api.Credentials
@@ -215,7 +215,7 @@ func (p *pass) saveChange(ctx context.Context, options types.MoveOptions, plan f
 		signUp := func(ctx context.Context) (api.Info, error) {
 			start := time.Now()
 			info, isStock, err := c.CreateAddress(ctx, proposed, edit.link, a.State.ListLinkedDevices()...)
-			signUpTime, signUpMark = info.Time, c.Clock.Mark()
+			signUpTime, signUpReading = info.Time, c.Clock.Mark()
 			if err == nil {
 				login = *info.Login
 				change.Flags[login.Address] = info.AnswersQueries
@@ -242,7 +242,7 @@ func (p *pass) saveChange(ctx context.Context, options types.MoveOptions, plan f
 	for c.Records.HasClockStepped(&measured) {
 		// The new relay's answer stays usable even if no relay answers now.
 		if clear(offsets); !signUpTime.IsZero() {
-			offsets[edit.addedDomain] = c.Records.ComputeOffsetSince(signUpTime, signUpMark)
+			offsets[edit.addedDomain] = c.Records.ComputeOffsetSince(signUpTime, signUpReading)
 		}
 		offset = c.Records.SelectClockOffset(ctx, a, offsets)
 	}
@@ -293,7 +293,7 @@ func (p *pass) saveChange(ctx context.Context, options types.MoveOptions, plan f
 // commitChange dates change and stores it. offset is the clock correction that was
 // valid at measured. The change goes to the account record first, so that a sibling
 // announces it even if this device never runs again.
-func (p *pass) commitChange(ctx context.Context, change account.Change, offset time.Duration, measured clock.Mark) (saved types.ChangeSaved, err error) {
+func (p *reconciliation) commitChange(ctx context.Context, change account.Change, offset time.Duration, measured clock.Reading) (saved types.ChangeSaved, err error) {
 	c := p.Service
 	changed, err := c.Records.ReadAccount()
 	if err != nil {
@@ -319,7 +319,7 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 		proposal.Replaced = change.Removed[0]
 	}
 	if c.Emit(proposal); change.IsAutomatic() {
-		if isTaken, err := c.Records.ClaimReplacement(ctx, previous, changed, proposal.Replaced); isTaken || err != nil {
+		if isTaken, err := c.Records.AgreeOnReplacement(ctx, previous, changed, proposal.Replaced); isTaken || err != nil {
 			return saved, cmp.Or(err, ErrAlreadyReplaced)
 		}
 	}
@@ -359,7 +359,7 @@ func (p *pass) commitChange(ctx context.Context, change account.Change, offset t
 }
 
 // attachRecords makes the release record of changed travel with its account record.
-func (p *pass) attachRecords(ctx context.Context, changed *announce.Account) error {
+func (p *reconciliation) attachRecords(ctx context.Context, changed *announce.Account) error {
 	if !changed.State.HasLease() {
 		return nil
 	}
@@ -367,8 +367,8 @@ func (p *pass) attachRecords(ctx context.Context, changed *announce.Account) err
 	if err != nil {
 		return err
 	}
-	book := announce.NewBook(changed.CorrectContactAges(contacts, p.Clock.Now()), p.deriveKeys(changed).newTagger(), changed.State.GetRelease(), changed.State.GetLatestListTime())
-	first := changed.PlanFirstRelease(book, p.GetTimers())
+	contactIndex := announce.NewContactIndex(changed.CorrectContactAges(contacts, p.Clock.Now()), p.deriveKeys(changed).newTagger(), changed.State.GetRelease(), changed.State.GetLatestListTime())
+	first := changed.PlanFirstRelease(contactIndex, p.GetTimers())
 	upload, err := p.newUpload(changed, first)
 	if err == nil {
 		p.proxy.AttachWrite(changed.State.ListRecordRelays(), upload.ReleaseKey, upload.Release)

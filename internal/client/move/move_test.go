@@ -40,7 +40,7 @@ func TestClockThatIsSetBeforeTheCommitDoesNotMisdateAChange(t *testing.T) {
 	measured := deviceClock.Mark()
 	deviceClock.Jump(-clockError)
 	change := account.Change{ID: "change", Added: []api.Credentials{profile.GenerateCredentials(relays.Domain(0))}}
-	_, err = (&pass{Service: moves, proxy: moves.Records.NewRecordProxy()}).commitChange(t.Context(), change, -clockError, measured)
+	_, err = (&reconciliation{Service: moves, proxy: moves.Records.NewRecordProxy()}).commitChange(t.Context(), change, -clockError, measured)
 	requireSuccess(err)
 
 	a, err := moves.Records.ReadAccount()

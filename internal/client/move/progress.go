@@ -25,7 +25,7 @@ func (c *Service) GetProgress(ctx context.Context, refresh bool) (announce.View,
 // GetProgressAfter is GetProgress for a caller with concurrent requests of its own. With refresh,
 // the result covers the contacts as they are once waitForRequests has returned.
 func (c *Service) GetProgressAfter(ctx context.Context, refresh bool, waitForRequests func()) (announce.View, error) {
-	p := &pass{Service: c, proxy: c.Records.NewRecordProxy()}
+	p := &reconciliation{Service: c, proxy: c.Records.NewRecordProxy()}
 	if err := p.load(ctx); err != nil {
 		return announce.View{}, err
 	}
@@ -45,7 +45,7 @@ func (c *Service) GetProgressAfter(ctx context.Context, refresh bool, waitForReq
 	return p.getView(), nil
 }
 
-func (p *pass) getView() announce.View {
+func (p *reconciliation) getView() announce.View {
 	switch {
 	case p.account != nil && p.account.State.RequiredVersion() == 0:
 		return announce.View{Stage: announce.StageUnchanged}

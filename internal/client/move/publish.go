@@ -41,7 +41,7 @@ func (c *Service) adoptProposal(ctx context.Context) (*announce.Account, error) 
 
 // publishChange writes the account record of changed. No device that lacks the change reads the new relay's
 // copy while the record relays have it, so that copy then waits for the commit of the upload.
-func (p *pass) publishChange(ctx context.Context, previous *account.State, changed *announce.Account) ([]announce.CopyResult, error) {
+func (p *reconciliation) publishChange(ctx context.Context, previous *account.State, changed *announce.Account) ([]announce.CopyResult, error) {
 	mergeCopies := func(hosts []string) ([]announce.CopyResult, error) {
 		ctx, cancel := context.WithTimeout(ctx, p.proxy.GetMergeTimeout())
 		defer cancel()

@@ -26,9 +26,9 @@ func ListDomains(tx *store.Tx) ([]string, error) {
 }
 
 // loadRelayStates sets p.input from the profile.
-func (p *pass) loadRelayStates(tx *store.Tx) (err error) {
+func (p *reconciliation) loadRelayStates(tx *store.Tx) (err error) {
 	p.input = ledger.Input{Jitter: p.GetJitter(), IsForced: p.IsForced, Domains: ledger.Domains{}}
-	if p.input.Facts, err = tx.LoadFacts(); err != nil {
+	if p.input.OwnRelays, err = tx.LoadOwnRelays(); err != nil {
 		return err
 	}
 	if p.watchedDomains, err = ListDomains(tx); err != nil {
@@ -40,7 +40,7 @@ func (p *pass) loadRelayStates(tx *store.Tx) (err error) {
 // queryDeliveries makes the queries that are due. It first reads the states of the domains, unless all
 // are polled and nothing depends on them, because an outdated lineage would cause a query for each
 // delivery. With checksUploads it also asks about the contacts that are about to be uploaded.
-func (p *pass) queryDeliveries(ctx context.Context, checksUploads, needsDomains bool) error {
+func (p *reconciliation) queryDeliveries(ctx context.Context, checksUploads, needsDomains bool) error {
 	if p.evidence.HasOnlyStockRelays(p.account) {
 		return nil
 	}
@@ -75,7 +75,7 @@ func buildQuery(domains []string, questions []announce.Question) query.Request {
 }
 
 // askQuestions also reads the states of the domains, and applies both. It asks no address to which a forward is known to be delayed.
-func (p *pass) askQuestions(ctx context.Context, questions []announce.Question) error {
+func (p *reconciliation) askQuestions(ctx context.Context, questions []announce.Question) error {
 	answers, hasQuestions := answerSet{}, len(questions) > 0
 	if hasQuestions {
 		if err := p.addDelayedForwards(ctx, answers, nil); err != nil {
@@ -114,7 +114,7 @@ func (s answerSet) add(contact cert.Fingerprint, listed address.Address, added [
 
 // addDelayedForwards adds the answers of the former relays that are still forwarding, or are busy, under the
 // contacts' current addresses. known is the argument of announce.Evidence.ListForwardQuestions.
-func (p *pass) addDelayedForwards(ctx context.Context, answers, known answerSet) error {
+func (p *reconciliation) addDelayedForwards(ctx context.Context, answers, known answerSet) error {
 	questions, targets := p.evidence.ListForwardQuestions(p.account, p.assessment, account.NewDeliveryKey(p.Identity), p.input.Domains, known)
 	if len(questions) == 0 {
 		return nil

@@ -51,7 +51,7 @@ type deviceOutbox struct {
 // sendFromDevice submits the pending updates through a relay that takes no uploads. An
 // address counts as delivered once that relay has accepted its chunk, because no more
 // can be learned. relayErr is set if the relay failed, or refused the content of a chunk.
-func (p *pass) sendFromDevice(ctx context.Context) (relayErr, err error) {
+func (p *reconciliation) sendFromDevice(ctx context.Context) (relayErr, err error) {
 	sender, _ := p.evidence.FindStockMailbox(p.account)
 	outbox, err := p.prepareDeviceOutbox(ctx, sender.Address)
 	if err != nil {
@@ -95,7 +95,7 @@ func (p *pass) sendFromDevice(ctx context.Context) (relayErr, err error) {
 // prepareDeviceOutbox keeps the stored chunks all of whose recipients are still pending,
 // and builds new ones for the others. They are whole chunks, because a stock relay cannot
 // slice them and would take 83 minutes for 5,000 slices. It requires From to be the login.
-func (p *pass) prepareDeviceOutbox(ctx context.Context, sender address.Address) (deviceOutbox, error) {
+func (p *reconciliation) prepareDeviceOutbox(ctx context.Context, sender address.Address) (deviceOutbox, error) {
 	outbox, err := profile.Read(p.Profile, func(tx *store.Tx) (deviceOutbox, error) {
 		return profile.LoadJSONState[deviceOutbox](tx, deviceOutboxStateName)
 	})
@@ -140,7 +140,7 @@ func (p *pass) prepareDeviceOutbox(ctx context.Context, sender address.Address) 
 	return outbox, p.saveDeviceOutbox(ctx, outbox)
 }
 
-func (p *pass) saveDeviceOutbox(ctx context.Context, outbox deviceOutbox) error {
+func (p *reconciliation) saveDeviceOutbox(ctx context.Context, outbox deviceOutbox) error {
 	return p.Store.Update(ctx, func(tx *store.Tx) error {
 		return errors.Join(profile.SaveJSONState(tx, deviceOutboxStateName, outbox), profile.SaveJSONState(tx, evidenceStateName, p.evidence))
 	})

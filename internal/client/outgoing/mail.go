@@ -174,14 +174,14 @@ func (c *Service) cancelOnRemoval(routes []store.Mailbox, cancel context.CancelF
 
 // listRoutes returns the current mailboxes in the order in which to submit through them.
 func listRoutes(tx *store.Tx, preferred profile.Address) (routes []store.Mailbox, err error) {
-	facts, factsErr := tx.LoadFacts()
+	ownRelays, relaysErr := tx.LoadOwnRelays()
 	mailboxes, err := tx.ListMailboxes()
-	for _, via := range facts.ListRoutes(preferred) {
+	for _, via := range ownRelays.ListRoutes(preferred) {
 		if index := slices.IndexFunc(mailboxes, func(mailbox store.Mailbox) bool { return mailbox.Address == via }); index >= 0 {
 			routes = append(routes, mailboxes[index])
 		}
 	}
-	return routes, errors.Join(factsErr, err)
+	return routes, errors.Join(relaysErr, err)
 }
 
 // submitThrough fails only if the relay has answered about no mail.

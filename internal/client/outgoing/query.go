@@ -77,7 +77,7 @@ func (c *Service) queryBatch(ctx context.Context, keys []store.DeliveryKey, opti
 		r, err := c.newReviewer(tx)
 		if err == nil {
 			next, err = r.prepareInquiry(keys, options)
-			needsRequest = len(next.Questions)+len(next.Domains) > 0 || options.IsSurvey && r.input.Facts.HasFailingRoute()
+			needsRequest = len(next.Questions)+len(next.Domains) > 0 || options.IsSurvey && r.input.OwnRelays.HasFailingRoute()
 		}
 		return err
 	})
@@ -143,7 +143,7 @@ func (r *reviewer) addQuestions(next *inquiry, message store.Message, delivery s
 			if delivery.Receipt.Position.Epoch == 0 {
 				question.ExtraRoutes = []profile.Address{via}
 			}
-		case state.IsHiddenFrom(listed.Address) && delivery.Receipt.Address == listed.Address && r.input.Domains.IsReceiptValid(delivery.Receipt) && r.input.Facts.HasRelay(via):
+		case state.IsHiddenFrom(listed.Address) && delivery.Receipt.Address == listed.Address && r.input.Domains.IsReceiptValid(delivery.Receipt) && r.input.OwnRelays.HasRelay(via):
 			// The mailbox has only the earlier ID, which must appear only with the former address.
 			question.ID = r.deriveID(&account.State{Changes: state.Changes[:state.FindAddition(via)+1]}, message, delivery.Contact, listed.Address)
 			question.ExtraRoutes, question.IsForDrainsOnly = []profile.Address{via}, true

@@ -52,9 +52,9 @@ type recipient struct {
 
 func (c *Service) newReviewer(tx *store.Tx) (*reviewer, error) {
 	stored, accountErr := records.LoadAccount(tx)
-	facts, err := tx.LoadFacts()
+	ownRelays, err := tx.LoadOwnRelays()
 	return &reviewer{service: c, tx: tx, account: stored, contacts: make(map[profile.Fingerprint]recipient), input: ledger.Input{
-		Now: c.Clock.Now(), Jitter: c.GetJitter(), Facts: facts, Domains: make(ledger.Domains),
+		Now: c.Clock.Now(), Jitter: c.GetJitter(), OwnRelays: ownRelays, Domains: make(ledger.Domains),
 		MaxLatency: max(cmp.Or(c.Options.Announcement.LookupDelay, defaultMaxLatency), time.Duration(float64(minRealMaxLatency)*c.Clock.Scale())),
 	}}, errors.Join(accountErr, err)
 }
@@ -69,7 +69,7 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 		known.certificate, err = r.service.Chat.ParseCertificate(contact)
 	} else if fingerprint == store.Siblings {
 		known.certificate, err = profile.GetOwnCertificate(r.tx)
-		contact.Addresses = r.input.Facts.ListRoutes("")
+		contact.Addresses = r.input.OwnRelays.ListRoutes("")
 		slices.Sort(contact.Addresses)
 	}
 	if known.key = ledger.KeyMissing; err == nil && known.certificate != nil {
@@ -91,7 +91,7 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 	return known, err
 }
 
-// decideDeliveries returns the decisions on deliveries of message, from the present facts.
+// decideDeliveries returns the decisions on deliveries of message, from the present ownRelays.
 func (r *reviewer) decideDeliveries(message store.Message, deliveries []store.Delivery) ([]ledger.Decision, error) {
 	var recipients []profile.Fingerprint
 	for _, delivery := range deliveries {
@@ -235,7 +235,7 @@ func requireMessage(tx *store.Tx, id int64) (store.Message, error) {
 	return message, err
 }
 
-// Review decides on every delivery whose facts have changed. It uses no network.
+// Review decides on every delivery whose inputs have changed. It uses no network.
 func (c *Service) Review(ctx context.Context) error {
 	for {
 		keys, err := profile.Read(c.Profile, func(tx *store.Tx) ([]store.DeliveryKey, error) {

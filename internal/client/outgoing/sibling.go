@@ -75,12 +75,12 @@ func LoadSyncedContact(tx *store.Tx, contact store.Contact) (synced SyncedContac
 // mergeInto breaks ties by the greater name, and in favour of blocking.
 func (s SyncedContact) mergeInto(contact *store.Contact, service *contacts.Service) {
 	description := contacts.Description{Address: s.Address, Name: s.Name, Date: s.DescribedAt}
-	// An earlier release sends no date. Its later sighting at an unknown address is news.
+	// An earlier release sends no date. A later LastSeen with an unknown address counts as a change.
 	if s.DescribedAt.IsZero() && s.Address != "" && s.LastSeen.After(contact.LastSeen) && !slices.Contains(slices.Concat(contact.Addresses, contact.FormerAddresses), s.Address) {
 		description = contacts.Description{Address: s.Address, Date: s.LastSeen}
 	}
 	service.ApplyDescription(contact, description)
-	contacts.RecordSighting(contact, s.Address, s.LastSeen)
+	contacts.AdvanceLastSeen(contact, s.Address, s.LastSeen)
 	isOutdated := s.NameRevision == 0 && contact.Name != "" && s.DescribedAt.Before(contact.DescribedAt)
 	if !isOutdated && cmp.Or(cmp.Compare(s.NameRevision, contact.NameRevision), cmp.Compare(s.Name, contact.Name)) > 0 {
 		contact.Name, contact.NameRevision = s.Name, s.NameRevision
@@ -222,10 +222,10 @@ func (c *Service) IsCopyRequired(tx *store.Tx, owner profile.Address) (bool, err
 		return false, err
 	}
 	// A drain that is merely unconfirmed may be forwarding, and a copy would repeat its mail.
-	// A stock relay shows by the missing epoch at the login, even while its web server is down.
+	// A stock relay shows by the missing incarnation at the login, even while its web server is down.
 	relay, err := tx.GetRelayState(owner)
 	drain := stored.Progress.Drains[owner]
-	isStock := drain.IsUnsupported() || relay.Epoch == "" && !drain.Forwarding
+	isStock := drain.IsUnsupported() || relay.Incarnation == "" && !drain.Forwarding
 	if err != nil || !isStock && !stored.State.IsUnforwarded(owner) {
 		return false, err
 	}

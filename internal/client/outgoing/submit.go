@@ -33,7 +33,7 @@ const (
 	maxBatchSize     = 4 << 20
 )
 
-// Reconcile decides on the deliveries whose facts have changed, and tries each queued contact change,
+// Reconcile decides on the deliveries whose inputs have changed, and tries each queued contact change,
 // message and mail copy once. It returns when the backoff of a deferred message ends, or zero.
 func (c *Service) Reconcile(ctx context.Context) (next time.Time, err error) {
 	isWaiting, waitEnd := c.deferrals.listWaiting(c.Clock.Now())

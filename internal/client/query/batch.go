@@ -106,7 +106,7 @@ func (r *route) classifyFailure(err error) *ledger.Answer {
 	case r.isFlagged || !r.state.FailingSince.IsZero(): // Any web server may answer in place of a dead relay.
 		return nil
 	// A stock relay states no epoch at the login, and may have no web server. An earlier release does not know the path.
-	case errors.Is(err, api.ErrUnsupported), isRefusal && (refusal.Code == api.CodeNotFound || refusal.Code == api.CodeInvalidRequest), !isRefusal && r.state.Epoch == "":
+	case errors.Is(err, api.ErrUnsupported), isRefusal && (refusal.Code == api.CodeNotFound || refusal.Code == api.CodeInvalidRequest), !isRefusal && r.state.Incarnation == "":
 		r.isStock = true
 		return &ledger.Answer{Via: r.mailbox.Address, IsStock: true}
 	}

@@ -123,14 +123,14 @@ func Ask(ctx context.Context, c *profile.Profile, request Request) (Result, erro
 }
 
 func planRoutes(tx *store.Tx, request Request) (routes []*route, err error) {
-	facts, factsErr := tx.LoadFacts()
+	ownRelays, relaysErr := tx.LoadOwnRelays()
 	own, certificateErr := profile.GetOwnCertificate(tx)
 	mailboxes, err := tx.ListMailboxes()
-	if err := errors.Join(factsErr, certificateErr, err); err != nil {
+	if err := errors.Join(relaysErr, certificateErr, err); err != nil {
 		return nil, err
 	}
 	for _, mailbox := range mailboxes {
-		if mailbox.Closing || !facts.IsWorking(mailbox.Address) && (mailbox.Draining || facts.HasWorkingRoute() && !request.IncludesFailing) {
+		if mailbox.Closing || !ownRelays.IsWorking(mailbox.Address) && (mailbox.Draining || ownRelays.HasWorkingRoute() && !request.IncludesFailing) {
 			continue
 		}
 		next := &route{mailbox: mailbox, isFlagged: own.IsFlagged(mailbox.Address)}

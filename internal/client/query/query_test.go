@@ -76,8 +76,8 @@ func TestOnlyAWorkingUnflaggedRelayCountsAsStock(t *testing.T) {
 		expected bool
 	}{
 		"no web server":             {route{}, errStraggler, true},
-		"earlier release":           {route{state: store.RelayState{Epoch: "1"}}, api.ErrUnsupported, true},
-		"outage":                    {route{state: store.RelayState{Epoch: "1"}}, errStraggler, false},
+		"earlier release":           {route{state: store.RelayState{Incarnation: "1"}}, api.ErrUnsupported, true},
+		"outage":                    {route{state: store.RelayState{Incarnation: "1"}}, errStraggler, false},
 		"outage before first login": {route{isFlagged: true}, errStraggler, false},
 		"web page of a dead relay":  {route{state: store.RelayState{FailingSince: time.Unix(1, 0)}}, api.ErrUnsupported, false},
 	} {

@@ -108,7 +108,7 @@ func (s *StoredAccount) hasAdoptedAddresses(countsAutomatic bool) bool {
 // does not, because the device may have taken strangers who wrote to an old address for contacts.
 func (s *StoredAccount) countContactsAtAdoption(tx *store.Tx) error {
 	loaded := account.State{Changes: s.changes}
-	if s.State.Version() == s.version || !s.hasAdoptedAddresses(true) || loaded.LocatorEpoch() != s.State.LocatorEpoch() {
+	if s.State.Version() == s.version || !s.hasAdoptedAddresses(true) || loaded.GetLocatorRotationID() != s.State.GetLocatorRotationID() {
 		return nil
 	}
 	s.Progress.AdoptionContactCount = 0
@@ -140,7 +140,7 @@ func (c *Service) publishAccount(tx *store.Tx, a *announce.Account) error {
 // Certify returns the certificate of state. Every device computes the same one.
 func (c *Service) Certify(state *account.State) (*cert.Certificate, error) {
 	return c.Identity.Certify(cert.RelayList{Addresses: state.ListAddresses(), Version: state.Version()},
-		cert.Notations{Locator: c.deriveLocator(state).Marshal(), Flagged: state.ListFlaggedAddresses(), Salt: state.GetSalt(), ForbidsGossip: state.LocatorEpoch() != ""})
+		cert.Notations{Locator: c.deriveLocator(state).Marshal(), Flagged: state.ListFlaggedAddresses(), Salt: state.GetSalt(), ForbidsGossip: state.GetLocatorRotationID() != ""})
 }
 
 // InitializeAccount stores the state of a new profile whose relay list is

@@ -55,18 +55,18 @@ func (c *Service) CheckUnconfirmedClock(a *announce.Account, offset time.Duratio
 
 // HasClockStepped reports whether a measurement since mark is out of date, and
 // then moves mark to the present.
-func (c *Service) HasClockStepped(mark *clock.Mark) bool {
-	if c.Clock.MeasureStep(*mark).Abs() < clockTolerance {
+func (c *Service) HasClockStepped(reading *clock.Reading) bool {
+	if c.Clock.MeasureStep(*reading).Abs() < clockTolerance {
 		return false
 	}
-	*mark = c.Clock.Mark()
+	*reading = c.Clock.Mark()
 	return true
 }
 
 // AdjustOffsetForStep returns the correction that gives the same corrected time
 // as offset did at mark, if the clock has been set since.
-func (c *Service) AdjustOffsetForStep(offset time.Duration, mark clock.Mark) time.Duration {
-	if step := c.Clock.MeasureStep(mark); step.Abs() >= clockTolerance {
+func (c *Service) AdjustOffsetForStep(offset time.Duration, reading clock.Reading) time.Duration {
+	if step := c.Clock.MeasureStep(reading); step.Abs() >= clockTolerance {
 		return offset - step
 	}
 	return offset
@@ -74,8 +74,8 @@ func (c *Service) AdjustOffsetForStep(offset time.Duration, mark clock.Mark) tim
 
 // ComputeOffsetSince returns how far a relay's clock, which showed relayTime at
 // mark, is ahead of the device's now, or 0 if that is within clockTolerance.
-func (c *Service) ComputeOffsetSince(relayTime time.Time, mark clock.Mark) time.Duration {
-	offset := relayTime.Add(c.Clock.MeasureElapsed(mark)).Sub(c.Clock.Now())
+func (c *Service) ComputeOffsetSince(relayTime time.Time, reading clock.Reading) time.Duration {
+	offset := relayTime.Add(c.Clock.MeasureElapsed(reading)).Sub(c.Clock.Now())
 	if offset.Abs() < clockTolerance {
 		return 0
 	}

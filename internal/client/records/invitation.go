@@ -24,7 +24,7 @@ func (c *Service) FormatInvitationScope(state *account.State, groupID string) st
 }
 
 func formatDeviceScope(state *account.State, id profile.DeviceID, groupID string) string {
-	return fmt.Sprintf("%s %s %d", id, state.LocatorEpoch(), state.InviteRevisions[groupID])
+	return fmt.Sprintf("%s %s %d", id, state.GetLocatorRotationID(), state.InviteRevisions[groupID])
 }
 
 // formatRestoredScope is formatDeviceScope for a link from a backup, which the original may have ended since.
@@ -92,7 +92,7 @@ func (c *Service) ListValidInvitations(tx *store.Tx) ([]store.Invitation, error)
 	current, _ := locator.Parse(own.Locator())
 	var legacyScopes []string
 	for _, key := range []record.Key{current.Key, {}} {
-		if key != (record.Key{}) || stored.State.LocatorEpoch() == "" {
+		if key != (record.Key{}) || stored.State.GetLocatorRotationID() == "" {
 			legacyScopes = append(legacyScopes, fmt.Sprint(c.GetDeviceID(), key))
 		}
 	}

@@ -22,7 +22,7 @@ import (
 const locatorLockName = "locator"
 
 func (c *Service) deriveLocator(state *account.State) locator.Owner {
-	return locator.Derive(c.Identity, state.LocatorEpoch(), state.ListRecordRelays())
+	return locator.Derive(c.Identity, state.GetLocatorRotationID(), state.ListRecordRelays())
 }
 
 // ReconcileLocator keeps the current certificate on the record relays and

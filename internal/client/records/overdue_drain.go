@@ -47,7 +47,7 @@ func expireDrains(tx *store.Tx, a *announce.Account, now time.Time) (hasChanged 
 			if err != nil {
 				return false, err
 			}
-			isVostokRelay := drain.HasAnswered() || relay.Epoch != "" || WasFlagged(a, owner)
+			isVostokRelay := drain.HasAnswered() || relay.Incarnation != "" || WasFlagged(a, owner)
 			if isOverdue {
 				drain.ApplyOverdue(removal, isVostokRelay)
 			} else if !isVostokRelay {

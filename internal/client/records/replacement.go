@@ -34,17 +34,17 @@ func (s *StoredAccount) hadChange(id api.ID) bool {
 	return slices.ContainsFunc(s.changes, func(known account.Change) bool { return known.ID == id })
 }
 
-// maxClaimAge is the age from which a claim counts as abandoned. Its change would be dated too far back.
-const maxClaimAge = 24 * time.Hour
+// maxCandidateAge is the age from which a candidate counts as abandoned. Its change would be dated too far back.
+const maxCandidateAge = 24 * time.Hour
 
-// ClaimReplacement lets the devices agree on one change that removes replaced from previous. changed has that of this
+// AgreeOnReplacement lets the devices agree on one change that removes replaced from previous. changed has that of this
 // device. If another one wins, it is merged into the profile, and isTaken is true.
 //
-// A claim is a record of its own, so one that loses has no effect, however late it is stored. The devices visit
-// the same relays in the same order. Each relay keeps the first claim, and a device continues with the one that it
+// A candidate is a record of its own, so one that loses has no effect, however late it is stored. The devices visit
+// the same relays in the same order. Each relay keeps the first candidate, and a device continues with the one that it
 // finds, so all agree if any relay answers all. If none answers, the device is offline and must not move, unless
 // the new list has only stock relays: the change then merges like any concurrent one.
-func (c *Service) ClaimReplacement(ctx context.Context, previous *account.State, changed *announce.Account, replaced profile.Address) (isTaken bool, err error) {
+func (c *Service) AgreeOnReplacement(ctx context.Context, previous *account.State, changed *announce.Account, replaced profile.Address) (isTaken bool, err error) {
 	if !previous.HasSiblings() {
 		return false, nil
 	}
@@ -56,20 +56,20 @@ func (c *Service) ClaimReplacement(ctx context.Context, previous *account.State,
 	}
 	keys := c.deriveAccountRecord()
 	keys.signer = record.NewSigner(c.Identity.DeriveSecret("claim signing " + replaced.String()))
-	claim, err := keys.seal(changed.State, uint64(max(c.GetCorrectedTime(changed).UnixMilli(), 1)))
+	candidate, err := keys.seal(changed.State, uint64(max(c.GetCorrectedTime(changed).UnixMilli(), 1)))
 	if err != nil {
 		return false, err
 	}
 	isOffline := len(changed.State.ListFlaggedAddresses()) > 0
 	for _, host := range hosts {
 		var hasAnswered bool
-		claim, hasAnswered = c.offerClaim(ctx, changed, host, keys, claim)
+		candidate, hasAnswered = c.offerCandidate(ctx, changed, host, keys, candidate)
 		isOffline = isOffline && !hasAnswered
 	}
 	if isOffline {
 		return false, profile.RelayFailure{Err: errors.New("no relay has answered whether another device has moved")}
 	}
-	winner := keys.open("", &claim)
+	winner := keys.open("", &candidate)
 	if winner.Err != nil || changed.State.Includes(&account.State{Changes: winner.State.Changes}) {
 		return false, winner.Err
 	}
@@ -80,8 +80,8 @@ func (c *Service) ClaimReplacement(ctx context.Context, previous *account.State,
 	})
 }
 
-// offerClaim stores offered on host unless that has a current claim, which it then returns. Otherwise it returns offered.
-func (c *Service) offerClaim(ctx context.Context, a *announce.Account, host string, keys accountRecord, offered record.Record) (_ record.Record, hasAnswered bool) {
+// offerCandidate stores offered on host unless that has a current candidate, which it then returns. Otherwise it returns offered.
+func (c *Service) offerCandidate(ctx context.Context, a *announce.Account, host string, keys accountRecord, offered record.Record) (_ record.Record, hasAnswered bool) {
 	operation := api.RecordOperation{Relay: host, Key: keys.signer.Key(), IfSequence: new(uint64), Write: &offered}
 	for range maxSwapAttempts {
 		// A new proxy also asks an own relay that has timed out.
@@ -92,7 +92,7 @@ func (c *Service) offerClaim(ctx context.Context, a *announce.Account, host stri
 			return offered, true
 		}
 		stored := *results[0].Record
-		if stored.Sequence+uint64(maxClaimAge.Milliseconds()) > offered.Sequence {
+		if stored.Sequence+uint64(maxCandidateAge.Milliseconds()) > offered.Sequence {
 			return stored, true
 		}
 		operation.IfSequence = &stored.Sequence

@@ -26,7 +26,7 @@ type entry struct {
 }
 
 // listEntries returns the contacts, the groups, and then the messages in the order of
-// their IDs. An item covers only what devices converge on, so not the time of a sighting.
+// their IDs. An item covers only what devices converge on, so not LastSeen.
 func listEntries(tx *store.Tx) (entries []entry, err error) {
 	err = tx.ScanContacts(func(c store.Contact) error {
 		item := ledger.NewItem("contact", c.Fingerprint, c.Version, c.NameRevision, c.Blocked, c.BlockRevision, c.DeletedAt.UnixMilli(), c.Name)

@@ -212,7 +212,7 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 			return false, err
 		}
 	}
-	// The contact brings the time of the sighting.
+	// The contact brings its own LastSeen.
 	if row.Outgoing && row.Group != "" {
 		return true, h.addMembers(tx, row.Group)
 	}

@@ -130,25 +130,25 @@ func (s *Service) GetDueTime() (time.Time, error) {
 		_, hasRequest, requestErr := tx.GetNextSiblingRequest()
 		current, scheduleErr := profile.LoadJSONState[schedule](tx, stateName)
 		cancelled, cancelledErr := tx.ListQueuedCancelledMessages()
-		facts, err := tx.LoadFacts()
+		ownRelays, err := tx.LoadOwnRelays()
 		err = errors.Join(requestErr, scheduleErr, cancelledErr, err)
 		if hasRequest || len(cancelled) > 0 || current.ComparedAt.IsZero() {
 			return s.Clock.Now(), err
 		}
-		return current.computeDigestTime(facts, s.Clock.Now()), err
+		return current.computeDigestTime(ownRelays, s.Clock.Now()), err
 	})
 }
 
 // computeDigestTime also covers a relay that has died with mail that only some of the
 // devices had fetched.
-func (c schedule) computeDigestTime(facts ledger.Facts, now time.Time) time.Time {
+func (c schedule) computeDigestTime(ownRelays ledger.OwnRelays, now time.Time) time.Time {
 	if c.RequestCount != c.ServedCount || c.ComparedAt.After(now) {
 		return now
 	}
 	due := c.ComparedAt.Add(digestInterval)
-	for _, relay := range facts.Relays {
+	for _, relay := range ownRelays.Relays {
 		deadAt := relay.FailingSince.Add(timing.OutageThreshold)
-		if relay.IsFailing() && facts.HasWorkingRoute() && deadAt.After(c.ComparedAt) && deadAt.Before(due) {
+		if relay.IsFailing() && ownRelays.HasWorkingRoute() && deadAt.After(c.ComparedAt) && deadAt.Before(due) {
 			due = deadAt
 		}
 	}
@@ -180,7 +180,7 @@ func (s *Service) sendDigestIfDue(ctx context.Context) error {
 	var digest *summary
 	now := s.Clock.Now()
 	err := s.Store.View(ctx, func(tx *store.Tx) error {
-		facts, err := tx.LoadFacts()
+		ownRelays, err := tx.LoadOwnRelays()
 		if err == nil {
 			current, err = profile.LoadJSONState[schedule](tx, stateName)
 		}
@@ -188,7 +188,7 @@ func (s *Service) sendDigestIfDue(ctx context.Context) error {
 		if current.ComparedAt.IsZero() && current.RequestCount == 0 {
 			return err
 		}
-		if err == nil && !current.computeDigestTime(facts, now).After(now) {
+		if err == nil && !current.computeDigestTime(ownRelays, now).After(now) {
 			digest, err = computeDigest(tx, math.MaxInt64)
 		}
 		return err

@@ -47,7 +47,7 @@ type Contact struct {
 // IsDeleted reports whether the contact was deleted and has not been seen since.
 func (c Contact) IsDeleted() bool { return !c.DeletedAt.IsZero() && c.LastSeen.IsZero() }
 
-// OrderAfterDeletion returns the time to record for a sighting at seenAt that follows the
+// OrderAfterDeletion returns the LastSeen to record for activity at seenAt that follows the
 // deletion, which another device's clock may have dated later.
 func (c Contact) OrderAfterDeletion(seenAt time.Time) time.Time {
 	if earliest := c.DeletedAt.Add(time.Millisecond); !c.DeletedAt.IsZero() && seenAt.Before(earliest) {

@@ -17,7 +17,7 @@ const (
 
 // The values of deliveries.review_at that are no times. Both are due at once.
 const (
-	// reviewAfterChange means that a fact has changed since the decision.
+	// reviewAfterChange means that an input has changed since the decision.
 	reviewAfterChange = 1
 	// reviewByQuery means that the decision needs a query.
 	reviewByQuery = 2
@@ -161,7 +161,7 @@ func (tx *Tx) HasNewMessages() (bool, error) {
 	return len(ids) > 0, err
 }
 
-// ListChangedDeliveries returns up to limit deliveries whose facts have changed since their decision.
+// ListChangedDeliveries returns up to limit deliveries whose inputs have changed since their decision.
 func (tx *Tx) ListChangedDeliveries(limit int) ([]DeliveryKey, error) {
 	return listRows(tx, decodeDeliveryKey, "SELECT message, contact FROM deliveries WHERE review_at != 0 AND review_at = ? LIMIT ?", reviewAfterChange, limit)
 }

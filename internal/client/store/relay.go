@@ -14,15 +14,15 @@ type RelayState struct {
 	Problem      string
 	// WaitedAt is when the failing relay was last given the whole timeout.
 	WaitedAt time.Time
-	// Epoch is from the last login.
-	Epoch string
+	// Incarnation is from the last login.
+	Incarnation string
 }
 
 // GetRelayState returns the zero value if nothing is stored for owner.
 func (tx *Tx) GetRelayState(owner address.Address) (RelayState, error) {
 	state, _, err := getRow(tx, func(row rowScanner) (state RelayState, err error) {
 		var failingSince, waitedAt int64
-		err = row.Scan(&failingSince, &state.Problem, &waitedAt, &state.Epoch)
+		err = row.Scan(&failingSince, &state.Problem, &waitedAt, &state.Incarnation)
 		state.FailingSince, state.WaitedAt = decodeTime(failingSince), decodeTime(waitedAt)
 		return state, err
 	}, "SELECT failing_since, problem, waited_at, epoch FROM relays WHERE address = ?", owner.String())
@@ -36,7 +36,7 @@ func (tx *Tx) PutRelayState(owner address.Address, state RelayState) error {
 		return err
 	}
 	_, err = tx.execute("INSERT OR REPLACE INTO relays (address, failing_since, problem, waited_at, epoch) VALUES (?, ?, ?, ?, ?)",
-		owner.String(), encodeTime(state.FailingSince), state.Problem, encodeTime(state.WaitedAt), state.Epoch)
+		owner.String(), encodeTime(state.FailingSince), state.Problem, encodeTime(state.WaitedAt), state.Incarnation)
 	if err != nil || previous.FailingSince.IsZero() == state.FailingSince.IsZero() {
 		return err
 	}
@@ -44,16 +44,16 @@ func (tx *Tx) PutRelayState(owner address.Address, state RelayState) error {
 	return tx.requestReviewOfUnconfirmed()
 }
 
-// LoadFacts returns the present state of the user's relays.
-func (tx *Tx) LoadFacts() (facts ledger.Facts, err error) {
-	facts.Relays, err = listRows(tx, func(row rowScanner) (relay ledger.Relay, err error) {
+// LoadOwnRelays returns the present state of the user's relays.
+func (tx *Tx) LoadOwnRelays() (ownRelays ledger.OwnRelays, err error) {
+	ownRelays.Relays, err = listRows(tx, func(row rowScanner) (relay ledger.Relay, err error) {
 		var failingSince int64
 		err = row.Scan(&relay.Address, &relay.IsCurrent, &failingSince, &relay.Problem)
 		relay.FailingSince = decodeTime(failingSince)
 		return relay, err
 	}, `SELECT address, NOT draining, coalesce(failing_since, 0), coalesce(problem, '')
 		FROM mailboxes LEFT JOIN relays USING (address) ORDER BY closing, list_index`)
-	return facts, err
+	return ownRelays, err
 }
 
 // migrateRelayStates deletes the digest of the incidents that a relay had reported.

@@ -37,11 +37,11 @@ type Owner struct {
 	signer record.Signer
 }
 
-// Derive returns the locator of identity. Locators of different epochs cannot
+// Derive returns the locator of identity. Locators of different rotation IDs cannot
 // be linked, and the holder of one cannot read the record of another.
-func Derive(identity *cert.Identity, epoch string, relays []string) Owner {
-	signer := record.NewSigner(identity.DeriveSecret("locator signing " + epoch))
-	secret := identity.DeriveSecret("locator encryption " + epoch)
+func Derive(identity *cert.Identity, rotationID string, relays []string) Owner {
+	signer := record.NewSigner(identity.DeriveSecret("locator signing " + rotationID))
+	secret := identity.DeriveSecret("locator encryption " + rotationID)
 	return Owner{Locator: Locator{Key: signer.Key(), Relays: relays, secret: [secretSize]byte(secret[:])}, signer: signer}
 }
 

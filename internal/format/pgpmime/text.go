@@ -10,9 +10,9 @@ import (
 // start with ">" for a quoted message, unless an empty line precedes them. Adding
 // and removing exactly one such character keeps every text intact.
 var (
-	footerMark        = regexp.MustCompile("(?m)^-(\u200B*-)")
-	escapedFooterMark = regexp.MustCompile("(?m)^-\u200B(\u200B*-)")
-	forwardMark       = regexp.MustCompile(`^---------- Forwarded message ----------\nFrom: .*\n\n`)
+	footerPattern        = regexp.MustCompile("(?m)^-(\u200B*-)")
+	escapedFooterPattern = regexp.MustCompile("(?m)^-\u200B(\u200B*-)")
+	forwardPattern       = regexp.MustCompile(`^---------- Forwarded message ----------\nFrom: .*\n\n`)
 )
 
 // footerSeparator is the line between a text and its sender's bio.
@@ -21,7 +21,7 @@ const footerSeparator = "-- \n"
 func startsWithQuote(text string) bool { return strings.HasPrefix(strings.TrimLeft(text, "\n"), ">") }
 
 func encodeText(text string) []byte {
-	text = footerMark.ReplaceAllString(strings.ReplaceAll(text, "\r\n", "\n"), "-\u200B${1}")
+	text = footerPattern.ReplaceAllString(strings.ReplaceAll(text, "\r\n", "\n"), "-\u200B${1}")
 	if startsWithQuote(text) {
 		text = "\n" + text
 	}
@@ -34,8 +34,8 @@ func normalizeText(data []byte) string {
 
 // setChatText reverses encodeText, and separates what Delta Chat adds.
 func (m *Message) setChatText(text string) {
-	if mark := forwardMark.FindString(text); mark != "" {
-		m.IsForwarded, text = true, text[len(mark):]
+	if banner := forwardPattern.FindString(text); banner != "" {
+		m.IsForwarded, text = true, text[len(banner):]
 	}
 	// Without InReplyTo, the lines are the text of a sender that does not escape them.
 	if strings.HasPrefix(text, ">") && m.InReplyTo != "" {
@@ -52,7 +52,7 @@ func (m *Message) setChatText(text string) {
 	if before, bio, hasBio := strings.Cut("\n"+text, "\n"+footerSeparator); hasBio {
 		text, m.Bio = strings.TrimPrefix(strings.TrimSuffix(before, "\n"), "\n"), strings.TrimSpace(bio)
 	}
-	m.Text = escapedFooterMark.ReplaceAllString(text, "-${1}")
+	m.Text = escapedFooterPattern.ReplaceAllString(text, "-${1}")
 }
 
 // joinFlowedLines undoes format=flowed (RFC 3676, section 4).

@@ -31,14 +31,14 @@
 //
 // All keys derive from the account's secret (package cert), with these purposes:
 //
-//	"release signing " + epoch               seed of the release record's key
-//	"release encryption " + epoch            encrypts both records
-//	"release tags " + epoch                  HMAC-SHA-256 key of the tags
+//	"release signing " + rotation ID         seed of the release record's key
+//	"release encryption " + rotation ID      encrypts both records
+//	"release tags " + rotation ID            HMAC-SHA-256 key of the tags
 //	"progress signing " + decimal version    seed of a progress record's key
 //	"update session " + hexadecimal key ID   its first 16 bytes are the key of a group of recipients
 //
 // All holders get the set of a version under one key ID, and later recipients under random
-// ones. The epoch is the ID of the last change that hides the list and is over 30 days older
+// ones. The rotation ID is the ID of the last change that hides the list and is over 30 days older
 // than the current burst, or else empty.
 //
 // # Tags

@@ -28,8 +28,8 @@ const (
 // ACMEOptions configure an ACME source.
 type ACMEOptions struct {
 	Domain string
-	// Keeper is offered each certificate.
-	Keeper *Keeper
+	// Manager is offered each certificate.
+	Manager *Manager
 	// DirectoryURL names the authority. Using it accepts its terms of service.
 	DirectoryURL string
 	// Email is optional, and is given to the authority.
@@ -48,11 +48,11 @@ type ACMEOptions struct {
 // all nodes of a relay share them.
 type ACME struct {
 	options ACMEOptions
-	current atomic.Pointer[manager]
+	current atomic.Pointer[acmeSession]
 }
 
-// manager is certmagic on one store.
-type manager struct {
+// acmeSession is certmagic on one store.
+type acmeSession struct {
 	cache  *certmagic.Cache
 	config *certmagic.Config
 }
@@ -70,11 +70,11 @@ func (a *ACME) GetChallengeConfig(hello *tls.ClientHelloInfo) *tls.Config {
 	return &tls.Config{GetCertificate: current.config.GetCertificate, NextProtos: hello.SupportedProtos, MinVersion: tls.VersionTLS12}
 }
 
-// Attach offers the stored certificate to the Keeper, and returns the function
+// Attach offers the stored certificate to the Manager, and returns the function
 // that keeps it current until its context is done. Only one such function may run
 // at a time.
 func (a *ACME) Attach(ctx context.Context, database *store.Store) func(context.Context) error {
-	current := a.newManager(database)
+	current := a.newSession(database)
 	a.offerStored(ctx, current)
 	a.current.Store(current)
 	return func(ctx context.Context) error {
@@ -94,7 +94,7 @@ func (a *ACME) Attach(ctx context.Context, database *store.Store) func(context.C
 
 // obtainCertificate puts a certificate into the cache, and starts its renewal if
 // that is due. It avoids certmagic's Sync functions, which prompt on stdin.
-func (m *manager) obtainCertificate(ctx context.Context, domain string) error {
+func (m *acmeSession) obtainCertificate(ctx context.Context, domain string) error {
 	// certmagic stores the key and the chain separately, so a power loss between
 	// the two leaves a pair that it neither loads nor replaces.
 	if pem, err := m.readStored(ctx, domain); err == nil {
@@ -114,27 +114,27 @@ func (m *manager) obtainCertificate(ctx context.Context, domain string) error {
 	return m.cache.RenewManagedCertificates(ctx)
 }
 
-func (m *manager) getIssuerKey() string { return m.config.Issuers[0].IssuerKey() }
+func (m *acmeSession) getIssuerKey() string { return m.config.Issuers[0].IssuerKey() }
 
-func (m *manager) readStored(ctx context.Context, domain string) ([]byte, error) {
+func (m *acmeSession) readStored(ctx context.Context, domain string) ([]byte, error) {
 	certificatePEM, certificateErr := m.config.Storage.Load(ctx, certmagic.StorageKeys.SiteCert(m.getIssuerKey(), domain))
 	keyPEM, keyErr := m.config.Storage.Load(ctx, certmagic.StorageKeys.SitePrivateKey(m.getIssuerKey(), domain))
 	return JoinPEM(certificatePEM, keyPEM), errors.Join(certificateErr, keyErr)
 }
 
 // offerStored does nothing while the store has no certificate.
-func (a *ACME) offerStored(ctx context.Context, current *manager) {
+func (a *ACME) offerStored(ctx context.Context, current *acmeSession) {
 	if pem, err := current.readStored(ctx, a.options.Domain); err == nil {
-		a.options.Keeper.Offer(pem, nil)
+		a.options.Manager.Offer(pem, nil)
 	}
 }
 
-func (a *ACME) newManager(database *store.Store) *manager {
+func (a *ACME) newSession(database *store.Store) *acmeSession {
 	// certmagic's own log is replaced by handleEvent: it holds clients' IP addresses.
 	silent := zap.NewNop()
 	configured := make(chan struct{})
 	defer close(configured)
-	current := &manager{}
+	current := &acmeSession{}
 	current.cache = certmagic.NewCache(certmagic.CacheOptions{
 		GetConfigForCert: func(certmagic.Certificate) (*certmagic.Config, error) {
 			<-configured

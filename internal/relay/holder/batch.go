@@ -176,11 +176,11 @@ func (s *Service) exchange(ctx context.Context, tasks []*task,
 // loadTasks releases the entries that it returns no task for.
 func (s *Service) loadTasks(ctx context.Context, entries []*entry) (tasks []*task) {
 	now, destinations := s.clock.Now(), s.newDestinationCache()
-	epoch := crc64.Checksum([]byte(s.options.GetEpoch()), crc64.MakeTable(crc64.ECMA))
+	incarnation := crc64.Checksum([]byte(s.options.GetIncarnation()), crc64.MakeTable(crc64.ECMA))
 	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		for recipientCount := 0; len(entries) > 0 && recipientCount < maxBatchRecipients; entries = entries[1:] {
 			t := &task{entry: entries[0], round: round{
-				memory: &entries[0].memory, timers: s.timers, isOpen: destinations.isOpen, hasLongOutage: destinations.hasLongOutage, epoch: epoch,
+				memory: &entries[0].memory, timers: s.timers, isOpen: destinations.isOpen, hasLongOutage: destinations.hasLongOutage, incarnation: incarnation,
 			}}
 			if t.err = s.loadTask(reader, t, now); t.err != nil || t.upload == nil {
 				s.finishTask(ctx, t)

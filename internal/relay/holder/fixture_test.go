@@ -88,7 +88,7 @@ func (f *fixture) start() {
 	})
 	require.NoError(f.t, err)
 	f.holder, err = New(ctx, Options{
-		Domain: fixtureDomain, Store: f.store, Queue: f.queue, Records: f, GetEpoch: func() string { return "" },
+		Domain: fixtureDomain, Store: f.store, Queue: f.queue, Records: f, GetIncarnation: func() string { return "" },
 		QueryDeliveries: f.queryDeliveries,
 		Clock:           f.clock, ExpiryClock: f.clock.NewSteady(f.clock.Now().Add(-f.outageSum)), Logger: slog.New(slog.NewTextHandler(f.t.Output(), nil)),
 	})

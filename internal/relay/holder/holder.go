@@ -10,6 +10,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
@@ -22,7 +24,6 @@ import (
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/timing"
-	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -67,8 +68,8 @@ type Options struct {
 	Records Records
 	// QueryDeliveries asks the destinations, and no holder.
 	QueryDeliveries func(ctx context.Context, owner address.Address, request api.DeliveryRequest) (api.DeliveryReport, error)
-	// GetEpoch returns a value that changes when the relay is restored from a backup.
-	GetEpoch func() string
+	// GetIncarnation returns a value that changes when the relay is restored from a backup.
+	GetIncarnation func() string
 	// ExpiryClock times holds, leases and lifetimes, so that no step of the wall clock moves
 	// them. Clock is the wall clock, on which the queue takes and gives times.
 	Clock, ExpiryClock *clock.Clock

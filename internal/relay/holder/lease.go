@@ -72,8 +72,8 @@ type round struct {
 	isOpen isOpenFunc
 	// hasLongOutage reports whether a domain has been down for longer than any lease that included it.
 	hasLongOutage func(domain string) bool
-	// epoch changes when the relay is restored.
-	epoch uint64
+	// incarnation changes when the relay is restored.
+	incarnation uint64
 
 	known evidence
 	// hasLearned means that known has changed the upload.
@@ -125,7 +125,7 @@ type openedRecord struct {
 
 // getNonce differs after a restore, so that a restored upload does not take a claim that
 // it made in the lost history, or that its original still makes, for its own.
-func (r *round) getNonce() uint64 { return r.upload.nonce ^ r.epoch | 1 }
+func (r *round) getNonce() uint64 { return r.upload.nonce ^ r.incarnation | 1 }
 
 func (r *round) getSigner() record.Signer {
 	if r.memory.signer == nil {

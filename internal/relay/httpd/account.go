@@ -27,7 +27,7 @@ func (h *Handler) buildInfo(request *http.Request) (api.Info, error) {
 	capacity, err := h.options.Gate.GetCapacity(request.Context())
 	return api.Info{
 		Domain: h.options.Accounts.Domain(), Time: h.options.Clock.Now().UTC(), Limits: h.options.Limits, RecordRelays: h.options.RecordRelays(capacity.ActiveAccounts),
-		Shutdown: capacity.Shutdown.Notice, FreeAccounts: capacity.FreeAccounts, Epoch: h.options.Mailboxes.GetEpoch(),
+		Shutdown: capacity.Shutdown.Notice, FreeAccounts: capacity.FreeAccounts, Incarnation: h.options.Mailboxes.GetIncarnation(),
 		AnswersQueries: true, PartnerRelays: h.options.PartnerRelays,
 	}, err
 }

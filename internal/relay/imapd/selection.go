@@ -106,7 +106,7 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 	}
 	s.conn.Print("* FLAGS ", flags, "\r\n* OK [PERMANENTFLAGS ", permanentFlags, "] flags\r\n* ", formatNumber(selected.uids.length),
 		" EXISTS\r\n* 0 RECENT\r\n* OK [UIDVALIDITY ", formatNumber(status.UIDValidity), "] UID validity\r\n* OK [UIDNEXT ",
-		formatNumber(selected.nextUID), "] next UID\r\n* OK [XEPOCH ", status.Epoch, "] epoch\r\n")
+		formatNumber(selected.nextUID), "] next UID\r\n* OK [XEPOCH ", status.Incarnation, "] epoch\r\n")
 	if hasQuarantinedMail {
 		s.conn.Print("* OK [XQUARANTINED] a message is unreadable\r\n")
 	}

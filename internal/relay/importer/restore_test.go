@@ -14,7 +14,7 @@ func TestImportKeepsTheUIDSkipOfARestore(t *testing.T) {
 		if f.runImport(); hasRun {
 			f.recordRelayRun()
 		}
-		f.Update(mailbox.BeginEpoch)
+		f.Update(mailbox.BeginIncarnation)
 		f.SimulatePowerLoss()
 		for range 2 {
 			f.importFiles("3 V7 N1\n900000 :a\n", fileSet{"new/a": "a"}) // The backup lacks this account.
@@ -29,7 +29,7 @@ func TestImportKeepsTheUIDSkipOfARestore(t *testing.T) {
 
 func TestImportIntoARestoredRelayKeepsTheUIDsOfTheSource(t *testing.T) {
 	f := newFixture(t)
-	f.Update(mailbox.BeginEpoch)
+	f.Update(mailbox.BeginIncarnation)
 	f.SimulatePowerLoss()
 	f.importFiles("3 V7 N1\n5 :a\n6 :b\n", fileSet{"new/a": "a", "new/b": "b"})
 	f.requireMail(alice, "5 0 a", "6 0 b")

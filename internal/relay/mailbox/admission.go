@@ -51,7 +51,7 @@ func (s *Service) checkAccount(reader store.Reader, recipient address.Address, i
 	if found && holder.IsReceiving() {
 		return holder, newDeliveredResult(), nil
 	}
-	current, err := s.getEpoch(reader)
+	current, err := s.getIncarnation(reader)
 	if !found && (isSlice || s.isRecovering(current) || s.accounts.IsIssuedAddress(recipient)) && s.accounts.CheckNewAddress(recipient) == nil {
 		if s.reportLostAccount != nil && s.isRecovering(current) {
 			s.reportLostAccount(recipient)

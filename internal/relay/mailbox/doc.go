@@ -48,11 +48,11 @@
 //
 // # After a restore
 //
-// A restore, and detaching a node, begin a new epoch, because clients may have seen UIDs that
+// A restore, and detaching a node, begin a new incarnation, because clients may have seen UIDs that
 // the relay has lost. UIDVALIDITY stays, since Delta Chat would otherwise skip all waiting
 // mail, and a lost account regains it at its next login. UIDs skip 65,536 + 512 × √(the
 // backup's age in seconds), after the skip of an earlier restore. If more were lost, Delta Chat
-// misses the mail with reused UIDs. The epoch in GET /info and XEPOCH changes, so Vostok
+// misses the mail with reused UIDs. The incarnation in GET /info and XEPOCH changes, so Vostok
 // devices link again and repeat what was lost.
 //
 // # Layout

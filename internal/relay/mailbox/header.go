@@ -39,9 +39,9 @@ type header struct {
 	isDraining bool
 	// isFull is true from a deferral for the quota until the next deletion.
 	isFull bool
-	// isComplete is false for the row alone, which lacks the tail and the epoch's skip.
+	// isComplete is false for the row alone, which lacks the tail and the incarnation's skip.
 	isComplete bool
-	// hasUnsavedSkip is true until the row has the epoch's uidSkip.
+	// hasUnsavedSkip is true until the row has the incarnation's uidSkip.
 	hasUnsavedSkip bool
 	// isKnownActive spares deliveries the lookup of the account, and makes lastLogin valid.
 	isKnownActive bool
@@ -57,7 +57,7 @@ type header struct {
 	indexedUID, fetchedIDCount uint32
 	// uidValidity is zero unless the mailbox was imported.
 	uidValidity uint32
-	// uidSkip is the part of the epoch's that nextUID includes.
+	// uidSkip is the part of the incarnation's that nextUID includes.
 	uidSkip   uint64
 	chatBytes int64
 	lastLogin int64 // in seconds since 1970
@@ -85,7 +85,7 @@ func (s *Service) openMailbox(reader store.Reader, owner address.Address) (curre
 	if err != nil {
 		return current, err
 	}
-	epoch, err := s.getEpoch(reader)
+	incarnation, err := s.getIncarnation(reader)
 	if err != nil {
 		return current, err
 	}
@@ -94,9 +94,9 @@ func (s *Service) openMailbox(reader store.Reader, owner address.Address) (curre
 	}
 	current.tailLength, current.isComplete = uint32(len(entries)), true
 	current.messageCount, current.updateBytes = current.messageCount+current.tailLength, current.updateBytes+current.tailBytes
-	if epoch.uidSkip > current.uidSkip {
-		current.nextUID = uint32(min(uint64(current.nextUID)+epoch.uidSkip-current.uidSkip, math.MaxUint32))
-		current.uidSkip, current.hasUnsavedSkip = epoch.uidSkip, true
+	if incarnation.uidSkip > current.uidSkip {
+		current.nextUID = uint32(min(uint64(current.nextUID)+incarnation.uidSkip-current.uidSkip, math.MaxUint32))
+		current.uidSkip, current.hasUnsavedSkip = incarnation.uidSkip, true
 	}
 	return current, nil
 }

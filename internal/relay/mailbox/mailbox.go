@@ -21,9 +21,9 @@ const (
 	tableMessages      = store.TableMessages       // local part, last UID -> run
 	tableSourceUsage   = store.TableMailbox + iota // local part, sending relay -> bytes
 	tableDeduplication                             // digest -> deliveryRecord
-	tableValidity                                  // -> epoch.validityOffset
+	tableValidity                                  // -> incarnation.validityOffset
 	tableSweep                                     // -> time of the last retention sweep
-	tableEpoch                                     // -> epoch
+	tableIncarnation                               // -> incarnation
 	tableArrivals                                  // -> arrivalLog
 	tableJournalBounds                             // -> journalBounds
 	tableJournal                                   // sequence number -> entries of one pack
@@ -142,10 +142,10 @@ type Service struct {
 	chatHooks                                        []ChatHook
 	reportLostAccount                                func(address.Address)
 
-	epoch    atomic.Pointer[epoch] // nil before Load
-	journal  journalCache
-	watchers watcherSet
-	damage   damageLog
+	incarnation atomic.Pointer[incarnation] // nil before Load
+	journal     journalCache
+	watchers    watcherSet
+	damage      damageLog
 	// isQuarantineUnused is set from a Load that finds no quarantined message until the first
 	// QuarantineMessage. It spares each SELECT a scan.
 	isQuarantineUnused atomic.Bool
@@ -248,8 +248,8 @@ type Status struct {
 	// UIDValidity changes whenever UIDs may have been reused (RFC 3501, section
 	// 2.3.1.1).
 	UIDValidity uint32
-	// Epoch changes whenever the relay may have lost something that it had confirmed.
-	Epoch string
+	// Incarnation changes whenever the relay may have lost something that it had confirmed.
+	Incarnation string
 	// NextUID is greater than the UID of every message so far.
 	NextUID      uint32
 	MessageCount int
@@ -270,7 +270,7 @@ func (s *Service) GetStatus(reader store.Reader, owner address.Address) (Status,
 	if !found || holder.State == account.Deleted {
 		return Status{}, ErrNotFound
 	}
-	currentEpoch, err := s.getEpoch(reader)
+	currentIncarnation, err := s.getIncarnation(reader)
 	if err != nil {
 		return Status{}, err
 	}
@@ -279,8 +279,8 @@ func (s *Service) GetStatus(reader store.Reader, owner address.Address) (Status,
 		return Status{}, err
 	}
 	return Status{
-		UIDValidity:  cmp.Or(current.uidValidity, uint32((uint64(holder.Nonce)+currentEpoch.validityOffset)%uidValidityCount)+1),
-		Epoch:        currentEpoch.formatID(),
+		UIDValidity:  cmp.Or(current.uidValidity, uint32((uint64(holder.Nonce)+currentIncarnation.validityOffset)%uidValidityCount)+1),
+		Incarnation:  currentIncarnation.formatID(),
 		NextUID:      current.nextUID,
 		MessageCount: int(current.messageCount),
 		ChatBytes:    current.chatBytes,

@@ -213,7 +213,7 @@ func (c modelCheck) setDraining(t *rapid.T) {
 }
 
 func (c modelCheck) beginEpoch(t *rapid.T) {
-	c.Update(mailbox.BeginEpoch)
+	c.Update(mailbox.BeginIncarnation)
 	c.SimulatePowerLoss()
 	for owner, model := range c.models {
 		nextUID := c.GetStatus(owner).NextUID

@@ -58,7 +58,7 @@ func TestRepeatedUploadIsFoundAtAnyDistance(t *testing.T) {
 			_, _, err := f.Mailboxes.Append(tx, alice, envelope.Envelope{Data: []byte("upload"), DeduplicationKey: []byte("key")})
 			return err
 		})
-		f.Update(mailbox.BeginEpoch)
+		f.Update(mailbox.BeginIncarnation)
 		f.SimulatePowerLoss()
 	}
 	requireElements(t, f.ReadMessages(alice), "upload")

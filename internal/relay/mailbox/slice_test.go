@@ -160,7 +160,7 @@ func TestBatchOfSeveralPacksSurvivesPartialDeletion(t *testing.T) {
 		owners = append(owners, address.Address(fmt.Sprintf("user%d@%s", index, mailboxtest.Domain)))
 	}
 	f := mailboxtest.New(t, mailbox.Limits{}, owners...)
-	f.Update(mailbox.BeginEpoch)
+	f.Update(mailbox.BeginIncarnation)
 	f.SimulatePowerLoss()
 	message := newSlices(owners...)
 	for index := range owners {

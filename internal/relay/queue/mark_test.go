@@ -175,8 +175,8 @@ type modelMessage struct {
 	isLeased   bool
 }
 
-// listClaimed returns the recipients who have the message according to its progress.
-func (m modelMessage) listClaimed(f *fixture) (claimed []address.Address, progress Progress) {
+// listReported returns the recipients who have the message according to its progress.
+func (m modelMessage) listReported(f *fixture) (reported []address.Address, progress Progress) {
 	progress, err := f.tryGetProgress(m.ticket)
 	if errors.Is(err, ErrUnknownTicket) {
 		return nil, progress
@@ -184,10 +184,10 @@ func (m modelMessage) listClaimed(f *fixture) (claimed []address.Address, progre
 	require.NoError(f.t, err)
 	for _, recipient := range m.recipients {
 		if _, isException := progress.Exceptions[recipient]; !isException && !slices.Contains(slices.Concat(progress.Pending, progress.Skipped, f.listLost(m.ticket)), recipient.Domain()) {
-			claimed = append(claimed, recipient)
+			reported = append(reported, recipient)
 		}
 	}
-	return claimed, progress
+	return reported, progress
 }
 
 // Progress never overstates, except between a destination's restore and its next probe.
@@ -203,10 +203,10 @@ func TestProgressMatchesTheDestinationsUnderFaults(t *testing.T) {
 			var ownBackup *vfs.MemFS
 			var hasRestored, hasRestoredRemote bool
 			backups, mayRestore := map[string]remoteDisk{}, rapid.Bool().Draw(t, "mayRestore")
-			checkClaims := func() {
+			checkReports := func() {
 				for _, message := range messages {
-					claimed, _ := message.listClaimed(f)
-					for _, recipient := range claimed {
+					reported, _ := message.listReported(f)
+					for _, recipient := range reported {
 						if f.countCopies(message.text, recipient) == 0 {
 							t.Fatalf("progress says that %s has message %s", recipient, message.text)
 						}
@@ -263,7 +263,7 @@ func TestProgressMatchesTheDestinationsUnderFaults(t *testing.T) {
 				},
 				"": func(*rapid.T) {
 					if !hasRestoredRemote {
-						checkClaims()
+						checkReports()
 					}
 				},
 			})
@@ -275,16 +275,16 @@ func TestProgressMatchesTheDestinationsUnderFaults(t *testing.T) {
 			})
 			time.Sleep(15 * time.Minute)
 			f.requireEmpty()
-			checkClaims()
+			checkReports()
 			for _, message := range messages {
-				claimed, progress := message.listClaimed(f)
+				reported, progress := message.listReported(f)
 				if !progress.IsSettled() || !hasRestored && len(f.listLost(message.ticket)) > 0 {
 					t.Fatalf("message %s ends with %+v", message.text, progress)
 				}
 				for _, recipient := range message.recipients {
 					count, outcomes := f.countCopies(message.text, recipient), f.formatOutcomes(message.text, recipient)
 					expectedOutcomes := []string{"[delivered]", "[deferred delivered]", "[delayed delivered]", "[deferred delayed delivered]"}
-					if !hasRestored && (count > 1 || slices.Contains(claimed, recipient) != (count == 1) || !message.isLeased && !slices.Contains(expectedOutcomes, outcomes)) {
+					if !hasRestored && (count > 1 || slices.Contains(reported, recipient) != (count == 1) || !message.isLeased && !slices.Contains(expectedOutcomes, outcomes)) {
 						t.Fatalf("%s has %d copies of message %s, with the outcomes %s and %+v", recipient, count, message.text, outcomes, progress)
 					}
 				}

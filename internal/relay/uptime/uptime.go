@@ -74,7 +74,7 @@ func HasLossGap(reader store.Reader) (hasLoss bool, _ error) {
 		return false, err
 	}
 	row := store.NewDecoder(value, 1)
-	_, _, _ = row.ReadTime(), row.ReadTime(), row.ReadString() // Two clocks and the epoch.
+	_, _, _ = row.ReadTime(), row.ReadTime(), row.ReadString() // Two clocks and the incarnation.
 	for range row.ReadCount() {
 		_, _ = row.ReadTime(), row.ReadTime() // The start and the end.
 		hasLoss = row.ReadBool() || hasLoss

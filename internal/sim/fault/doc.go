@@ -3,7 +3,7 @@
 // [New] draws the schedule from the seed, so every host has the same one. The
 // runner registers its relays and client processes, and calls [Injector.Run].
 // Each fault leaves one history event, which says whether it took effect and
-// what the checker may excuse because of it.
+// what the checker may exempt because of it.
 //
 // # When a fault counts
 //

@@ -1,6 +1,6 @@
 // Package certificate supplies a relay's TLS certificate, from files, from an
 // ACME certificate authority or from another node, and replaces it without a
-// restart. Start at [Keeper].
+// restart. Start at [Manager].
 package certificate
 
 import (
@@ -22,7 +22,7 @@ import (
 // ErrNoCertificate means that the authority has not issued a certificate yet.
 var ErrNoCertificate = errors.New("the relay has no TLS certificate yet")
 
-// Options configure a Keeper.
+// Options configure a Manager.
 type Options struct {
 	Domain string
 	// Roots are what clients trust. Nil means the system's.
@@ -32,10 +32,10 @@ type Options struct {
 	Logger    *slog.Logger
 }
 
-// Keeper chooses the certificate that a node serves. One that clients would
+// Manager chooses the certificate that a node serves. One that clients would
 // refuse never replaces one that they accept, not even across a restart. It is
 // safe for concurrent use.
-type Keeper struct {
+type Manager struct {
 	options Options
 	current atomic.Pointer[pair]
 	refusal atomic.Pointer[error]
@@ -59,14 +59,14 @@ func parsePair(pem []byte) (*pair, error) {
 	return &pair{parsed, pem}, nil
 }
 
-// JoinPEM returns the form of a chain and its key that a Keeper takes.
+// JoinPEM returns the form of a chain and its key that a Manager takes.
 func JoinPEM(certificatePEM, keyPEM []byte) []byte {
 	return slices.Concat(certificatePEM, []byte("\n"), keyPEM)
 }
 
-// NewKeeper returns a Keeper with the saved certificate, if there is one.
-func NewKeeper(options Options) *Keeper {
-	k := &Keeper{options: options, lock: make(chan struct{}, 1)}
+// NewManager returns a Manager with the saved certificate, if there is one.
+func NewManager(options Options) *Manager {
+	k := &Manager{options: options, lock: make(chan struct{}, 1)}
 	var saved *pair
 	pem, err := textfile.Read(options.SavedPath)
 	if err == nil {
@@ -81,7 +81,7 @@ func NewKeeper(options Options) *Keeper {
 
 // GetCertificate returns the current certificate, whichever name the client asks
 // for. hello may be nil.
-func (k *Keeper) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+func (k *Manager) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 	if current := k.current.Load(); current != nil {
 		return &current.Certificate, nil
 	}
@@ -89,7 +89,7 @@ func (k *Keeper) GetCertificate(*tls.ClientHelloInfo) (*tls.Certificate, error) 
 }
 
 // GetPEM returns the current certificate with its key, or nil.
-func (k *Keeper) GetPEM() []byte {
+func (k *Manager) GetPEM() []byte {
 	if current := k.current.Load(); current != nil {
 		return current.pem
 	}
@@ -97,17 +97,17 @@ func (k *Keeper) GetPEM() []byte {
 }
 
 // Check returns why clients would refuse the current certificate, or nil.
-func (k *Keeper) Check() error { return k.verify(k.current.Load()) }
+func (k *Manager) Check() error { return k.verify(k.current.Load()) }
 
 // GetRefusal returns why the last offered certificate is not in use, or nil.
-func (k *Keeper) GetRefusal() error {
+func (k *Manager) GetRefusal() error {
 	if refusal := k.refusal.Load(); refusal != nil {
 		return *refusal
 	}
 	return nil
 }
 
-func (k *Keeper) verify(candidate *pair) error {
+func (k *Manager) verify(candidate *pair) error {
 	if candidate == nil {
 		return ErrNoCertificate
 	}
@@ -128,7 +128,7 @@ func (k *Keeper) verify(candidate *pair) error {
 // Offer takes the result of reading the node's own source. A certificate that is
 // not valid yet can be offered again. One that was accepted before does not
 // replace a newer one from another node.
-func (k *Keeper) Offer(pem []byte, readErr error) {
+func (k *Manager) Offer(pem []byte, readErr error) {
 	k.lock <- struct{}{}
 	defer func() { <-k.lock }()
 	previous := k.GetRefusal()
@@ -154,7 +154,7 @@ func (k *Keeper) Offer(pem []byte, readErr error) {
 
 // Merge takes another node's certificate if it works, and is newer than the
 // current one or that does not work.
-func (k *Keeper) Merge(pem []byte) {
+func (k *Manager) Merge(pem []byte) {
 	k.lock <- struct{}{}
 	defer func() { <-k.lock }()
 	if bytes.Equal(pem, k.GetPEM()) {
@@ -176,7 +176,7 @@ func isNewer(first, second *x509.Certificate) bool {
 	return first.NotAfter.After(second.NotAfter)
 }
 
-func (k *Keeper) adopt(next *pair, isWorking bool) {
+func (k *Manager) adopt(next *pair, isWorking bool) {
 	previous := k.current.Swap(next)
 	if previous != nil && bytes.Equal(previous.pem, next.pem) {
 		return
@@ -192,7 +192,7 @@ func (k *Keeper) adopt(next *pair, isWorking bool) {
 }
 
 // OfferFiles offers the PEM certificate chain and the key in two files.
-func (k *Keeper) OfferFiles(certificatePath, keyPath string) {
+func (k *Manager) OfferFiles(certificatePath, keyPath string) {
 	certificatePEM, keyPEM, err := readFiles(certificatePath, keyPath)
 	k.Offer(JoinPEM(certificatePEM, keyPEM), err)
 }

@@ -31,11 +31,11 @@ func TestGroupMessageFromHistoryMakesItsRecipientsSeen(t *testing.T) {
 	}
 	phone.expectTexts("1", "2")
 	if contact, err := phone.GetContact(carol.Fingerprint()); err != nil || contact.LastSeen.IsZero() {
-		t.Errorf("the recipient has LastSeen %v, error %v; expected a sighting", contact.LastSeen, err)
+		t.Errorf("the recipient has LastSeen %v, error %v; expected a time", contact.LastSeen, err)
 	}
 }
 
-func TestGroupMessageRenewsTheSightingOfItsRecipients(t *testing.T) {
+func TestGroupMessageRenewsLastSeenOfItsRecipients(t *testing.T) {
 	group, alice, bob, _ := startGroup(t)
 	alice = alice.openWithClockOffset(540 * 24 * time.Hour)
 	writtenAfter := alice.Clock.Now().Add(-time.Second)

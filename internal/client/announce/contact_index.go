@@ -41,8 +41,8 @@ func (t Target) isRepeat() bool { return t.Counter >= repeatStep }
 
 func (t Target) getDeliveryTag() release.Tag { return t.Tag.WithCounter(t.Counter) }
 
-// Book is the address book in terms of tags.
-type Book struct {
+// ContactIndex is the address book in terms of tags.
+type ContactIndex struct {
 	eligible     []*taggedContact
 	contactCount int
 	// known has the addresses of all contacts, eligible or not, with and without counters.
@@ -64,8 +64,8 @@ type taggedContact struct {
 	index int
 }
 
-// NewBook tags contacts, whose ages count from eligibilityTime.
-func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release, eligibilityTime time.Time) *Book {
+// NewContactIndex tags contacts, whose ages count from eligibilityTime.
+func NewContactIndex(contacts []Contact, tagger *release.Tagger, shared account.Release, eligibilityTime time.Time) *ContactIndex {
 	candidates := make([]keyupdate.Contact, len(contacts))
 	tagged := make(map[cert.Fingerprint]*taggedContact, len(contacts))
 	var known, blocked, unblocked []release.Tag
@@ -96,15 +96,15 @@ func NewBook(contacts []Contact, tagger *release.Tagger, shared account.Release,
 		all := tagAddresses(slices.Concat(current, contact.FormerAddresses))
 		tagged[contact.Fingerprint] = &taggedContact{Contact: contact, all: all, current: all[:len(current)], former: all[len(current):], index: index}
 	}
-	book := &Book{excluded: excluded, contactCount: len(contacts), known: release.NewTagSet(known), blocked: release.NewTagSet(blocked), unblocked: release.NewTagSet(unblocked)}
+	contactIndex := &ContactIndex{excluded: excluded, contactCount: len(contacts), known: release.NewTagSet(known), blocked: release.NewTagSet(blocked), unblocked: release.NewTagSet(unblocked)}
 	for _, contact := range keyupdate.SelectEligible(candidates, eligibilityTime) {
-		book.eligible = append(book.eligible, tagged[contact.Fingerprint])
+		contactIndex.eligible = append(contactIndex.eligible, tagged[contact.Fingerprint])
 	}
-	return book
+	return contactIndex
 }
 
 // Contains reports whether tag is that of an address of any contact.
-func (b *Book) Contains(tag release.Tag) bool { return b.known.Contains(tag) }
+func (b *ContactIndex) Contains(tag release.Tag) bool { return b.known.Contains(tag) }
 
 // hasTarget reports whether a current or former address satisfies matches.
 func (c *taggedContact) hasTarget(matches func(Target) bool) bool {
@@ -118,7 +118,7 @@ func (c *taggedContact) isListed(mailbox address.Address) bool {
 func (c *Contact) readNotations() cert.Notations { return cert.ReadDeliveryNotations(c.Certificate) }
 
 // setCounters adds the repeats that e knows of to the counters.
-func (b *Book) setCounters(e *Evidence) {
+func (b *ContactIndex) setCounters(e *Evidence) {
 	var repeats []release.Tag
 	countRepeats := func(targets []Target) {
 		for index := range targets {

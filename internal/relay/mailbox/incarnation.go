@@ -30,25 +30,25 @@ const (
 	uidValidityCount = 1<<31 - 1
 )
 
-// epoch is a period in which the relay has lost no commit.
-type epoch struct {
+// incarnation is a period in which the relay has lost no commit.
+type incarnation struct {
 	id uint64
 	// nonce is that of new accounts. An account that a restore has erased thus has
 	// its former UIDVALIDITY when it is created again.
 	nonce uint32
-	// uidSkip is the sum of the skips of all epochs so far.
+	// uidSkip is the sum of the skips of all incarnations so far.
 	uidSkip uint64
-	// recoveredAt is on the expiry clock, and zero in the first epoch.
+	// recoveredAt is on the expiry clock, and zero in the first incarnation.
 	recoveredAt time.Time
 	// validityOffset is what the restores of store format 2 have added to UIDVALIDITY.
 	validityOffset uint64
 }
 
-func loadEpoch(reader store.Reader) (current epoch, err error) {
+func loadIncarnation(reader store.Reader) (current incarnation, err error) {
 	if current.validityOffset, err = store.GetUint(reader, store.NewKey(tableValidity)); err != nil {
 		return current, err
 	}
-	value, found, err := reader.Get(store.NewKey(tableEpoch))
+	value, found, err := reader.Get(store.NewKey(tableIncarnation))
 	if err != nil || !found {
 		return current, err
 	}
@@ -59,7 +59,7 @@ func loadEpoch(reader store.Reader) (current epoch, err error) {
 
 // saveWithNewID also draws the nonce of a new relay. One that has run with store format 2
 // keeps the nonce 0, which a restore of a backup from that time gives it again.
-func (e *epoch) saveWithNewID(tx *store.Tx) error {
+func (e *incarnation) saveWithNewID(tx *store.Tx) error {
 	lastSweep, err := loadLastSweep(tx)
 	if e.id == 0 && lastSweep.IsZero() {
 		e.nonce = rand.Uint32()
@@ -69,41 +69,41 @@ func (e *epoch) saveWithNewID(tx *store.Tx) error {
 	return err
 }
 
-func (e *epoch) saveRow(tx *store.Tx) {
-	tx.Set(store.NewKey(tableEpoch), store.NewEncoder(1).PutUint(e.id).PutUint(uint64(e.nonce)).PutUint(e.uidSkip).PutTime(e.recoveredAt).Bytes())
+func (e *incarnation) saveRow(tx *store.Tx) {
+	tx.Set(store.NewKey(tableIncarnation), store.NewEncoder(1).PutUint(e.id).PutUint(uint64(e.nonce)).PutUint(e.uidSkip).PutTime(e.recoveredAt).Bytes())
 }
 
-// EnsureEpoch starts the first epoch of a store that has none, so that its copies share the
+// EnsureIncarnation starts the first incarnation of a store that has none, so that its copies share the
 // UIDVALIDITY of new accounts. No Service may be using the store.
-func EnsureEpoch(tx *store.Tx) error {
-	current, err := loadEpoch(tx)
+func EnsureIncarnation(tx *store.Tx) error {
+	current, err := loadIncarnation(tx)
 	if err != nil || current.id != 0 {
 		return err
 	}
 	return current.saveWithNewID(tx)
 }
 
-// BeginEpoch prepares a store that may have lost commits, such as one from a backup.
+// BeginIncarnation prepares a store that may have lost commits, such as one from a backup.
 // No Service may be using it.
 //
 // Each mailbox keeps its UIDVALIDITY, since Delta Chat answers a new one by skipping
 // all waiting mail, and continues above the UIDs that the lost commits can have used.
-// Devices learn of the loss from [Status.Epoch].
-func BeginEpoch(tx *store.Tx) error {
-	_, err := BeginEpochAfter(tx, 0)
+// Devices learn of the loss from [Status.Incarnation].
+func BeginIncarnation(tx *store.Tx) error {
+	_, err := BeginIncarnationAfter(tx, 0)
 	return err
 }
 
-// BeginEpochAfter is BeginEpoch for a store that may have lost an epoch too. lostSkip is
-// the uidSkip that the call for that epoch has returned.
-func BeginEpochAfter(tx *store.Tx, lostSkip uint64) (uidSkip uint64, err error) {
-	current, epochErr := loadEpoch(tx)
+// BeginIncarnationAfter is BeginIncarnation for a store that may have lost an incarnation too. lostSkip is
+// the uidSkip that the call for that incarnation has returned.
+func BeginIncarnationAfter(tx *store.Tx, lostSkip uint64) (uidSkip uint64, err error) {
+	current, incarnationErr := loadIncarnation(tx)
 	last, uptimeErr := uptime.Load(tx)
 	if last.Time.IsZero() && uptimeErr == nil {
 		last.Time, uptimeErr = GetLatestActivity(tx)
 		last.SavedAt = last.Time.Add(-sweepInterval)
 	}
-	if err := errors.Join(epochErr, uptimeErr); err != nil {
+	if err := errors.Join(incarnationErr, uptimeErr); err != nil {
 		return 0, err
 	}
 	if current.recoveredAt = last.Time; last.Time.IsZero() {
@@ -117,27 +117,27 @@ func BeginEpochAfter(tx *store.Tx, lostSkip uint64) (uidSkip uint64, err error) 
 // MigrateOrigin is the step to store format 5 that keeps what an earlier release has known of losses. It
 // precedes uptime.NewMigration. The relay then reports none, so senders repeat no mail that has no delivery ID.
 func MigrateOrigin(tx *store.Tx, _ []byte) (next []byte, _ error) {
-	current, epochErr := loadEpoch(tx)
+	current, incarnationErr := loadIncarnation(tx)
 	hasLoss, err := uptime.HasLossGap(tx)
 	if current.uidSkip == 0 && current.validityOffset == 0 && !hasLoss {
 		tx.ClearOrigin()
 	}
-	return nil, errors.Join(epochErr, err)
+	return nil, errors.Join(incarnationErr, err)
 }
 
-// ContinueAbove is BeginEpochAfter, unless an epoch has already skipped far enough beyond lostSkip.
+// ContinueAbove is BeginIncarnationAfter, unless an incarnation has already skipped far enough beyond lostSkip.
 func ContinueAbove(tx *store.Tx, lostSkip uint64) error {
-	current, err := loadEpoch(tx)
+	current, err := loadIncarnation(tx)
 	if err == nil && current.uidSkip < lostSkip+minUIDSkip {
-		_, err = BeginEpochAfter(tx, lostSkip)
+		_, err = BeginIncarnationAfter(tx, lostSkip)
 	}
 	return err
 }
 
-// RaiseUIDSkip makes every mailbox continue as if the epochs had skipped at least uidSkip UIDs.
+// RaiseUIDSkip makes every mailbox continue as if the incarnations had skipped at least uidSkip UIDs.
 // No Service may be using the store.
 func RaiseUIDSkip(tx *store.Tx, uidSkip uint64) error {
-	current, err := loadEpoch(tx)
+	current, err := loadIncarnation(tx)
 	if err == nil && current.uidSkip < uidSkip {
 		current.uidSkip = uidSkip
 		current.saveRow(tx)
@@ -146,13 +146,13 @@ func RaiseUIDSkip(tx *store.Tx, uidSkip uint64) error {
 }
 
 // Load reads what the service keeps in memory. It first converts the mailboxes of store
-// format 2 or 3, and starts the first epoch of a new store. A relay calls it before it serves,
+// format 2 or 3, and starts the first incarnation of a new store. A relay calls it before it serves,
 // while no transaction uses the service.
 func (s *Service) Load(ctx context.Context) error {
-	var current epoch
+	var current incarnation
 	var isConverted bool
 	err := s.store.View(ctx, func(reader store.Reader) (err error) {
-		if current, err = loadEpoch(reader); err == nil {
+		if current, err = loadIncarnation(reader); err == nil {
 			_, isConverted, err = reader.Get(store.NewKey(tableConversion))
 		}
 		return err
@@ -170,7 +170,7 @@ func (s *Service) Load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	s.epoch.Store(&current)
+	s.incarnation.Store(&current)
 	return s.store.ViewLocal(ctx, func(reader store.Reader) error {
 		var preloader sync.WaitGroup
 		defer preloader.Wait()
@@ -183,37 +183,37 @@ func (s *Service) Load(ctx context.Context) error {
 	})
 }
 
-func (s *Service) getEpoch(reader store.Reader) (epoch, error) {
-	if loaded := s.epoch.Load(); loaded != nil {
+func (s *Service) getIncarnation(reader store.Reader) (incarnation, error) {
+	if loaded := s.incarnation.Load(); loaded != nil {
 		return *loaded, nil
 	}
-	return loadEpoch(reader)
+	return loadIncarnation(reader)
 }
 
-// GetEpoch returns [Status.Epoch]. Load must have returned.
-func (s *Service) GetEpoch() string {
-	if loaded := s.epoch.Load(); loaded != nil {
+// GetIncarnation returns [Status.Incarnation]. Load must have returned.
+func (s *Service) GetIncarnation() string {
+	if loaded := s.incarnation.Load(); loaded != nil {
 		return loaded.formatID()
 	}
 	return ""
 }
 
-// GetUIDSkip returns the sum of the skips of all epochs. Load must have returned.
-func (s *Service) GetUIDSkip() uint64 { return s.epoch.Load().uidSkip }
+// GetUIDSkip returns the sum of the skips of all incarnations. Load must have returned.
+func (s *Service) GetUIDSkip() uint64 { return s.incarnation.Load().uidSkip }
 
-func (e *epoch) formatID() string { return strconv.FormatUint(e.id, 16) }
+func (e *incarnation) formatID() string { return strconv.FormatUint(e.id, 16) }
 
 // IsRecovering reports whether the relay may have lost accounts recently. Load must have returned.
-func (s *Service) IsRecovering() bool { return s.isRecovering(*s.epoch.Load()) }
+func (s *Service) IsRecovering() bool { return s.isRecovering(*s.incarnation.Load()) }
 
-func (s *Service) isRecovering(current epoch) bool {
+func (s *Service) isRecovering(current incarnation) bool {
 	return !current.recoveredAt.IsZero() && s.expiryClock.Now().Sub(current.recoveredAt) < recoveryPeriod
 }
 
 // initializeMailbox is the accounts' creation hook. A new account may be one that the
 // relay has lost, or will lose, so each has the same UIDVALIDITY and starts after all skips.
 func (s *Service) initializeMailbox(tx *store.Tx, holder *account.Account) error {
-	current, err := s.getEpoch(tx)
+	current, err := s.getIncarnation(tx)
 	if err != nil {
 		return err
 	}

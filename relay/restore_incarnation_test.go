@@ -44,8 +44,8 @@ func TestRestoreReusesNoUIDAndKeepsChatForErasedAccounts(t *testing.T) {
 			return len(relays.FetchMail(erased)) == 1
 		})
 		after, err := relays.API().CreateAccount(t.Context(), kept)
-		if require.NoError(t, err); after.Epoch == before.Epoch {
-			t.Errorf("epoch is still %q", after.Epoch)
+		if require.NoError(t, err); after.Incarnation == before.Incarnation {
+			t.Errorf("epoch is still %q", after.Incarnation)
 		}
 		if next := relays.GetLastCursor(kept); next.UIDValidity != keptCursor.UIDValidity || next.UID <= keptCursor.UID {
 			t.Errorf("cursor of the kept account went from %+v to %+v, expected only a greater UID", keptCursor, next)
@@ -99,7 +99,7 @@ func TestRestoreContinuesAboveTheSkipsOfOtherLosses(t *testing.T) {
 	database, err := store.Open(filepath.Join(directory, "store"), store.Options{})
 	require.NoError(t, err)
 	for range 2 { // as after damage to the log, or `node detach`
-		require.NoError(t, database.Update(t.Context(), mailbox.BeginEpoch))
+		require.NoError(t, database.Update(t.Context(), mailbox.BeginIncarnation))
 	}
 	require.NoError(t, database.Close())
 	relays.Restart(0)

@@ -20,25 +20,25 @@ type Relay struct {
 // IsFailing reports whether the last request to the relay failed.
 func (r Relay) IsFailing() bool { return !r.FailingSince.IsZero() }
 
-// Facts are the present state of the user's relays.
-type Facts struct {
+// OwnRelays is the present state of the user's relays.
+type OwnRelays struct {
 	// Relays has the current addresses first, in order of preference.
 	Relays []Relay
 }
 
 // HasRelay reports whether via is a current address, or one that the device still fetches.
-func (f Facts) HasRelay(via address.Address) bool {
+func (f OwnRelays) HasRelay(via address.Address) bool {
 	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.Address == via })
 }
 
 // IsWorking reports whether the relay of via answers. It is false for an address that the device no longer has.
-func (f Facts) IsWorking(via address.Address) bool {
+func (f OwnRelays) IsWorking(via address.Address) bool {
 	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.Address == via && !relay.IsFailing() })
 }
 
 // ListRoutes returns the current addresses in the order in which to try them: the
 // preferred one, those that work, and those that fail.
-func (f Facts) ListRoutes(preferred address.Address) []address.Address {
+func (f OwnRelays) ListRoutes(preferred address.Address) []address.Address {
 	var first, working, failing []address.Address
 	for _, relay := range f.Relays {
 		switch {
@@ -55,11 +55,11 @@ func (f Facts) ListRoutes(preferred address.Address) []address.Address {
 }
 
 // HasWorkingRoute reports whether the relay of a current address answers.
-func (f Facts) HasWorkingRoute() bool {
+func (f OwnRelays) HasWorkingRoute() bool {
 	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.IsCurrent && !relay.IsFailing() })
 }
 
 // HasFailingRoute reports whether the relay of a current address does not answer.
-func (f Facts) HasFailingRoute() bool {
+func (f OwnRelays) HasFailingRoute() bool {
 	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.IsCurrent && relay.IsFailing() })
 }
