@@ -77,17 +77,20 @@ type AddressReplaced = types.AddressReplaced
 //	}
 type AutoMoveOptions = types.AutoMoveOptions
 
-// Address is a mail address in lower case.
+// Address is a mail address in lower case. In Go it is a string type, whose methods Local and Domain
+// return the parts before and after the @.
 type Address = types.Address
 
 // Fingerprint identifies a user's OpenPGP key, and with it the user. It stays
-// the same when the user's addresses change.
+// the same when the user's addresses change. It is a string in upper-case hexadecimal.
 type Fingerprint = types.Fingerprint
 
-// Network says how relays are reached and which certificates are trusted.
+// Network says how relays are reached and which certificates are trusted. It has no public
+// fields: LoadNetwork returns one, and nil is the internet.
 type Network = types.Network
 
-// Clock is the time that protocol timers run on.
+// Clock is the time that protocol timers run on. It has no public fields: the method Clock of a
+// Network returns one, and its method Now reads it.
 type Clock = types.Clock
 
 // Options configure a Client. The zero value uses the internet.
@@ -242,7 +245,7 @@ const (
 //	}
 type Invitation = types.Invitation
 
-// DeviceID identifies one of the user's devices.
+// DeviceID identifies one of the user's devices. It is a string.
 type DeviceID = types.DeviceID
 
 // Device is an installation that shares the user's key and mailboxes.

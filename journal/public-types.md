@@ -19,3 +19,7 @@ made the remaining operator commands public. Four report types of lower packages
 
 The names in `client` must stay, so they remain aliases, and `go doc` does not follow an alias. `internal/apigen` therefore generates
 them, with each struct's definition in its comment. A test fails when that file is outdated.
+
+The aliases that remained in `relay` hid their fields too, and so did the structs of lower packages that its results embed. The same
+generator now writes `relay/aliases.go`. Five aliases in `client/types` have no fields to show: `Address`, `Fingerprint` and `DeviceID` are
+strings, and `Network` and `Clock` are opaque. Their comments say so.

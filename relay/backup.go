@@ -29,9 +29,6 @@ const (
 	stagingDirectoryName = "restore.tmp"
 )
 
-// BackupSummary describes a backup.
-type BackupSummary = backup.Summary
-
 // RestoreSummary describes a verified backup.
 type RestoreSummary struct {
 	BackupSummary

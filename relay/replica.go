@@ -23,9 +23,6 @@ const (
 // another node or, during an election, on none.
 var ErrNotLeader = replica.ErrNotLeader
 
-// ClusterStatus is the state of the nodes of a three-node relay.
-type ClusterStatus = replica.Status
-
 func buildReplicaOptions(config Config, options Options) replica.Options {
 	return replica.Options{
 		MembershipPath: config.resolvePath(membershipFileName),

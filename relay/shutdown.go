@@ -20,11 +20,6 @@ const (
 	adminForwardPath  = "/v1/forward"
 )
 
-// ShutdownNotice is the date on which a relay closes, with the relays that its
-// users can move to. The caller sets Date (time.Time), SuggestedRelays ([]string) and
-// Message (string). The relay sets AnnouncedAt and Weights.
-type ShutdownNotice = api.ShutdownNotice
-
 // ShutdownResult describes a published notice.
 type ShutdownResult struct {
 	// Notice is nil after a withdrawal.

@@ -12,7 +12,6 @@ import (
 
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/mailbox"
-	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/website"
 )
 
@@ -46,9 +45,6 @@ type Census struct {
 	DormantMessages uint64 `json:"dormant_messages"`
 	FullMailboxes   uint64 `json:"full_mailboxes"`
 }
-
-// Awareness says how many of the users who have not moved know of the shutdown.
-type Awareness = shutdown.Awareness
 
 // Verdict says whether the relay can be switched off permanently.
 type Verdict struct {

@@ -6,7 +6,7 @@ import (
 	"example.org/vostok/internal/api"
 )
 
-// DeviceID identifies one of the user's devices.
+// DeviceID identifies one of the user's devices. It is a string.
 type DeviceID = api.ID
 
 // Device is an installation that shares the user's key and mailboxes.

@@ -1,4 +1,4 @@
-// Command apigen writes the files that are derived from the source of the public client API.
+// Command apigen writes the files that are derived from the source of the public API.
 // "go generate ./client" runs it in the directory of that package.
 package main
 
@@ -34,13 +34,15 @@ func generateFiles(moduleDirectory string) (map[string][]byte, error) {
 	client, clientErr := parseFiles(filepath.Join(moduleDirectory, "client/*.go"))
 	handlers, handlersErr := parseFiles(filepath.Join(moduleDirectory, "internal/rpc/methods.go"))
 	aliases, aliasesErr := generateAliases(types)
+	relay, relayErr := generateRelayAliases(moduleDirectory)
 	eventTypes, eventTypesErr := generateEventTypes(types)
 	declarations, declarationsErr := generateDeclarations(slices.Concat(types, client, handlers))
 	return map[string][]byte{
 		filepath.Join(moduleDirectory, "client/aliases.go"):                       aliases,
+		filepath.Join(moduleDirectory, "relay/aliases.go"):                        relay,
 		filepath.Join(moduleDirectory, "internal/client/eventlog/event_types.go"): eventTypes,
 		filepath.Join(moduleDirectory, "internal/rpc/declarations.go"):            declarations,
-	}, errors.Join(typesErr, clientErr, handlersErr, aliasesErr, eventTypesErr, declarationsErr)
+	}, errors.Join(typesErr, clientErr, handlersErr, aliasesErr, relayErr, eventTypesErr, declarationsErr)
 }
 
 // declaration is a top-level declaration with its source text, without its doc comment.

@@ -4,7 +4,7 @@ package rpc
 
 var declarations = map[string]declaration{
 	"Address": {
-		comment: "Address is a mail address in lower case.",
+		comment: "Address is a mail address in lower case. In Go it is a string type, whose methods Local and Domain return the parts before and after the @.",
 	},
 	"AddressReplaced": {
 		comment: "AddressReplaced is the event for an automatic move, whichever device has made it.",
@@ -411,7 +411,7 @@ var declarations = map[string]declaration{
 		names:   []string{"groupID"},
 	},
 	"Clock": {
-		comment: "Clock is the time that protocol timers run on.",
+		comment: "Clock is the time that protocol timers run on. It has no public fields: the method Clock of a Network returns one, and its method Now reads it.",
 	},
 	"Config": {
 		comment: "Config has the settings of an account. All of its devices share them.",
@@ -496,7 +496,7 @@ var declarations = map[string]declaration{
 		comment: "Reserved is true for a link file that no device is known to have imported.",
 	},
 	"DeviceID": {
-		comment: "DeviceID identifies one of the user's devices.",
+		comment: "DeviceID identifies one of the user's devices. It is a string.",
 	},
 	"Draft": {
 		comment: "Draft is a message to send. It needs one of Contact and Group, and at least one of Text and File.",
@@ -607,7 +607,7 @@ var declarations = map[string]declaration{
 		comment: "MediaType defaults to the type that goes with the extension of Name.",
 	},
 	"Fingerprint": {
-		comment: "Fingerprint identifies a user's OpenPGP key, and with it the user. It stays the same when the user's addresses change.",
+		comment: "Fingerprint identifies a user's OpenPGP key, and with it the user. It stays the same when the user's addresses change. It is a string in upper-case hexadecimal.",
 	},
 	"Group": {
 		comment: "Group is a group chat. Every member can change its name and its members.",
@@ -828,7 +828,7 @@ var declarations = map[string]declaration{
 		comment: "RetireLocator keeps everyone who does not get the update from looking up the new address, such as a blocked contact. The cost: a contact who loses their relay before the update arrives can no longer find the user, and has to wait until the user finds them.",
 	},
 	"Network": {
-		comment: "Network says how relays are reached and which certificates are trusted.",
+		comment: "Network says how relays are reached and which certificates are trusted. It has no public fields: LoadNetwork returns one, and nil is the internet.",
 	},
 	"Options": {
 		comment: "Options configure a Client. The zero value uses the internet.",
