@@ -14,7 +14,6 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/account"
-	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -166,12 +165,12 @@ func (s *Server) getServices() (current *services, err error) {
 }
 
 // GetCensus returns what would be lost, and who would be affected, if the relay stopped.
-func (s *Server) GetCensus(ctx context.Context) (drain.Census, error) {
+func (s *Server) GetCensus(ctx context.Context) (AccountCounts, error) {
 	set, err := s.getServices()
 	if err != nil {
-		return drain.Census{}, err
+		return AccountCounts{}, err
 	}
-	return set.drains.GetCensus(ctx)
+	return set.drains.GetAccountCounts(ctx)
 }
 
 // AccountAction is what an operator does to one account.

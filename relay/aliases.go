@@ -6,11 +6,41 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/backup"
+	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/importer"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/shutdown"
 )
+
+// AccountCounts is the result of Server.GetCensus.
+//
+//	type AccountCounts struct {
+//		// TakenAt is when the count began.
+//		TakenAt time.Time
+//		// ActiveAccounts and DormantAccounts count the addresses whose user has not
+//		// moved; see mailbox.DormancyThreshold.
+//		ActiveAccounts, DormantAccounts uint64
+//		// MovedUsers counts the users whose addresses here are all draining or retired.
+//		MovedUsers uint64
+//		// Awareness divides ActiveAccounts and DormantAccounts. It is nil unless a shutdown is announced, and on a minimal relay.
+//		Awareness *shutdown.Awareness
+//		// UnfetchedMessages counts the chat that neither a client nor a new address has,
+//		// and UnfetchedAccounts the mailboxes that hold it.
+//		UnfetchedMessages, UnfetchedAccounts uint64
+//		// UnforwardedMessages counts the mail that a drain's target has not confirmed.
+//		UnforwardedMessages uint64
+//		// FailingForwards counts the drains with a target that defers or refuses mail.
+//		FailingForwards uint64
+//		// RefusedForwards counts those that an operator or the postmaster has started, and whose target has refused mail.
+//		RefusedForwards uint64
+//		// DormantMessages counts the part of UnfetchedMessages whose mailbox is dormant.
+//		DormantMessages uint64
+//		// FullMailboxes counts the mailboxes that defer mail for their quota.
+//		FullMailboxes uint64
+//		Arrivals      mailbox.Arrivals
+//	}
+type AccountCounts = drain.AccountCounts
 
 // Awareness says how many of the users who have not moved know of the shutdown.
 //
@@ -114,7 +144,7 @@ type NodeMember = replica.Member
 //		// Problem says why a peer is unreachable.
 //		Problem string `json:"problem,omitempty"`
 //		// Unfit says why the node leaves the leadership to the others.
-//		Unfit Unfitness `json:"unfit,omitempty"`
+//		Unfit Ineligibility `json:"unfit,omitempty"`
 //		// Damage describes stored data that the node has not repaired yet.
 //		Damage string `json:"damage,omitempty"`
 //		// LogGap says why the log lacks entries that the node may have acknowledged, until it has caught up.

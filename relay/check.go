@@ -186,7 +186,7 @@ func (c checker) checkRecordRelays(ctx context.Context) Finding {
 	return Finding{check, SeverityOK, fmt.Sprintf("%d record relays answer", len(domains))}
 }
 
-// checkOtherRelays returns a problem for each of domains that is unfit to be
+// checkOtherRelays returns a problem for each of domains that is unsuitable to be
 // suggested, for new accounts if needsAccounts is true and else for records.
 func checkOtherRelays(ctx context.Context, relays *network.Network, domains []string, needsAccounts bool) []error {
 	var checks []func(context.Context) error

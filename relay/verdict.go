@@ -137,7 +137,7 @@ func (s *Server) readStatusWithCensus(ctx context.Context, maxCensusDuration tim
 		return status, err
 	}
 	// Mail leaves the mailboxes for the queue, which readStatus reads last.
-	census, isOutdated, censusErr := set.drains.GetCensusWithin(ctx, maxCensusDuration)
+	census, isOutdated, censusErr := set.drains.GetAccountCountsWithin(ctx, maxCensusDuration)
 	if status.IsServing, status.IsCounting = true, isOutdated; !census.TakenAt.IsZero() {
 		status.Census = &Census{
 			TakenAt: census.TakenAt, ActiveUsers: census.ActiveAccounts, DormantUsers: census.DormantAccounts, MovedUsers: census.MovedUsers,

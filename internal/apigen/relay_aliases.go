@@ -12,6 +12,7 @@ import (
 
 // relayAliases are the structs of lower packages that the API of package relay contains.
 var relayAliases = []struct{ name, directory, target, comment string }{
+	{"AccountCounts", "internal/relay/drain", "AccountCounts", "is the result of Server.GetCensus."},
 	{"Awareness", "internal/relay/shutdown", "Awareness", "says how many of the users who have not moved know of the shutdown."},
 	{"BackupSummary", "internal/relay/backup", "Summary", "describes a backup."},
 	{"ClusterStatus", "internal/relay/replica", "Status", "is the state of the nodes of a three-node relay."},

@@ -25,11 +25,11 @@ func (f *fixture) getDrain(owner api.Credentials) api.DrainStatus {
 	return status
 }
 
-func (f *fixture) getCensus() drain.Census {
+func (f *fixture) getAccountCounts() drain.AccountCounts {
 	f.t.Helper()
-	census, err := f.Server(0).GetCensus(f.t.Context())
+	counts, err := f.Server(0).GetCensus(f.t.Context())
 	require.NoError(f.t, err)
-	return census
+	return counts
 }
 
 func (f *fixture) setForward(owner api.Credentials, forwardTo address.Address) error {
@@ -85,8 +85,8 @@ func TestFailingForwardIsReportedAndLosesNoMail(t *testing.T) {
 	require.NoError(f.t, f.SubmitMail(f.sender, messages[2], f.first.Address))
 	info, err := f.API().CreateAccount(t.Context(), f.first)
 	require.NoError(f.t, err)
-	if census := f.getCensus(); census.FailingForwards != 1 || census.FullMailboxes != 1 || !info.IsMailboxFull {
-		t.Fatalf("census is %+v and IsMailboxFull is %v, expected one failing forward and a full mailbox", census, info.IsMailboxFull)
+	if counts := f.getAccountCounts(); counts.FailingForwards != 1 || counts.FullMailboxes != 1 || !info.IsMailboxFull {
+		t.Fatalf("the counts are %+v and IsMailboxFull is %v, expected one failing forward and a full mailbox", counts, info.IsMailboxFull)
 	}
 
 	f.FetchMail(late) // The first login creates the account.
@@ -137,8 +137,8 @@ func TestClosingRelayConfirmsChatOnlyOnceItCanHandItOver(t *testing.T) {
 	f.WaitUntil("the sender's relay keeps both deliveries", func() bool {
 		return slices.ContainsFunc(f.GetStatus(1).Destinations, func(destination relay.DestinationStatus) bool { return destination.DeferredDeliveries == 2 })
 	})
-	if census := f.getCensus(); census.DormantAccounts != 2 || census.UnfetchedMessages != 2 || census.Arrivals.Recent != 2 {
-		t.Fatalf("census is %+v, expected two dormant accounts with one new message each", census)
+	if counts := f.getAccountCounts(); counts.DormantAccounts != 2 || counts.UnfetchedMessages != 2 || counts.Arrivals.Recent != 2 {
+		t.Fatalf("the counts are %+v, expected two dormant accounts with one new message each", counts)
 	}
 	f.startDrain(mover, 1, f.third.Address)
 	if stored := f.FetchMail(f.first); len(stored) != 2 || !bytes.HasSuffix(stored[1], message) {
@@ -148,7 +148,7 @@ func TestClosingRelayConfirmsChatOnlyOnceItCanHandItOver(t *testing.T) {
 	f.requireMail([][]byte{message}, f.third)
 }
 
-func TestCensusSurvivesRestartAndCountsEachUserOnce(t *testing.T) {
+func TestAccountCountsSurviveRestartAndIncludeEachUserOnce(t *testing.T) {
 	f := newFixture(t)
 	returned, movedTwice, later := f.CreateAccount(0), f.CreateAccount(0), f.CreateAccount(0)
 	f.startDrain(f.first, 1, f.CreateAccount(0).Address) // away, and back to a new address here
@@ -157,17 +157,17 @@ func TestCensusSurvivesRestartAndCountsEachUserOnce(t *testing.T) {
 	f.sendMail(later, 2)
 	f.WaitUntilSettled()
 	// An empty queue does not show that the drain has stored the confirmations, which must precede its end.
-	f.WaitUntil("the forwards are confirmed", func() bool { return f.getCensus().UnforwardedMessages == 0 })
+	f.WaitUntil("the forwards are confirmed", func() bool { return f.getAccountCounts().UnforwardedMessages == 0 })
 	f.Clock().Jump(31 * day)
 	f.WaitUntil("the addresses are retired", func() bool { return f.GetStatus(0).RetiredAddresses == 3 })
 	f.FetchMail(returned)
 	require.NoError(f.t, f.SubmitMail(f.sender, relaytest.NewMail(t, f.sender.Address), later.Address))
 	f.WaitUntilSettled()
 	f.Restart(0)
-	census := f.getCensus()
-	if census.MovedUsers != 1 || census.ActiveAccounts != 1 || census.DormantAccounts != 1 || census.UnfetchedMessages != 0 ||
-		census.Arrivals.Total != 3 || census.Arrivals.Recent != 1 {
-		t.Fatalf("census is %+v, expected one user of each kind, and 3 arrivals of which 1 is recent", census)
+	counts := f.getAccountCounts()
+	if counts.MovedUsers != 1 || counts.ActiveAccounts != 1 || counts.DormantAccounts != 1 || counts.UnfetchedMessages != 0 ||
+		counts.Arrivals.Total != 3 || counts.Arrivals.Recent != 1 {
+		t.Fatalf("the counts are %+v, expected one user of each kind, and 3 arrivals of which 1 is recent", counts)
 	}
 }
 

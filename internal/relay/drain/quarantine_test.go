@@ -68,7 +68,7 @@ func TestQuarantinedMailCountsAsAbsentUntilItIsReleasedAndForwarded(t *testing.T
 			d.requestDrain(firstTarget)
 			d.requireForwards(nil)
 			requireAnswer(api.DeliveryAbsent)
-			if !message.IsSliced() { // The census has no count of unfetched updates.
+			if !message.IsSliced() { // AccountCounts lacks the unfetched updates.
 				d.requireForwardedAll(false)
 			}
 			d.releaseQuarantine()
@@ -88,8 +88,8 @@ func TestChatThatIsQuarantinedAtTheRetirementStaysUnforwarded(t *testing.T) {
 		time.Sleep(31 * day)
 		d.releaseQuarantine()
 		d.requireForwards(nil)
-		if census, err := d.drains.GetCensus(d.t.Context()); census.UnfetchedMessages != 1 {
-			d.t.Errorf("GetCensus returned %+v and %v, expected 1 unfetched message", census, err)
+		if counts, err := d.drains.GetAccountCounts(d.t.Context()); counts.UnfetchedMessages != 1 {
+			d.t.Errorf("GetAccountCounts returned %+v and %v, expected 1 unfetched message", counts, err)
 		}
 		d.requireForwardedAll(false)
 	})

@@ -147,9 +147,9 @@ func (d *scriptedDrain) requireForwards(codes map[string]int, expected ...string
 func (d *scriptedDrain) requireForwardedAll(expected bool) {
 	d.t.Helper()
 	synctest.Wait()
-	census, err := d.drains.GetCensus(d.t.Context())
-	if err != nil || (census.UnforwardedMessages+census.FailingForwards+census.UnfetchedMessages == 0) != expected {
-		d.t.Fatalf("the census is %+v with the error %v, expected all mail to be forwarded: %t", census, err, expected)
+	counts, err := d.drains.GetAccountCounts(d.t.Context())
+	if err != nil || (counts.UnforwardedMessages+counts.FailingForwards+counts.UnfetchedMessages == 0) != expected {
+		d.t.Fatalf("the counts are %+v with the error %v, expected all mail to be forwarded: %t", counts, err, expected)
 	}
 }
 

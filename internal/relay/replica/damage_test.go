@@ -178,7 +178,7 @@ func TestFullLeaderHandsOver(t *testing.T) {
 	c.machines[leader].files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 200 << 20, TotalBytes: 1 << 40})
 	c.waitUntil("another node leads", func() bool {
 		report := c.getReport(leader)
-		return report.Unfit == UnfitFull && report.Role == RoleFollower && report.Leader != 0
+		return report.Unfit == IneligibleFull && report.Role == RoleFollower && report.Leader != 0
 	})
 	confirmed := map[store.BlobID][]byte{}
 	c.putBlobs(confirmed, 3, 100)

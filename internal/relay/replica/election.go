@@ -52,7 +52,7 @@ func (l *loop) step(message *raftpb.Message) {
 		_ = l.raft.Campaign() // It returns no error for a voter.
 	case message.GetType() == raftpb.MsgPreVote && after.Lead == raft.None && (l.ticksUntilCampaign > 0 || l.abstains()) && !l.isCatchingUp() &&
 		after.RaftState == raft.StateFollower && (entryID{message.GetLogTerm(), message.GetIndex()}).isBefore(l.log.getLastID()):
-		// The node whose turn came first cannot win. An unfit winner hands over.
+		// The node whose turn came first cannot win. An ineligible winner hands over.
 		l.ticksUntilCampaign = 0
 		_ = l.raft.Campaign()
 	}

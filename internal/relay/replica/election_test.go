@@ -64,9 +64,9 @@ func TestFollowerCampaignsEarlyOnlyWithEvidence(t *testing.T) {
 			l.step(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: &leader, To: &l.node.id, Term: new(l.raft.BasicStatus().GetTerm() + 1), LogTerm: &l.floor.last.Term, Index: &l.floor.last.Index})
 			return err
 		}, raft.StatePreCandidate},
-		"candidate has a shorter log than this unfit node": {RoleLeader, func(l *loop, leader uint64) error {
+		"candidate has a shorter log than this ineligible node": {RoleLeader, func(l *loop, leader uint64) error {
 			err := l.raft.ForgetLeader()
-			l.unfit = UnfitFull
+			l.ineligibility = IneligibleFull
 			l.node.peers[leader].report.Store(&Report{Role: RoleLeader})
 			l.step(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: &leader, To: &l.node.id, Term: new(l.raft.BasicStatus().GetTerm() + 1), LogTerm: &l.floor.last.Term, Index: &l.floor.last.Index})
 			return err

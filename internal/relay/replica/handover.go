@@ -7,26 +7,26 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// Unfitness is a reason for which a node leaves the leadership to the others. Such
+// Ineligibility is a reason for which a node leaves the leadership to the others. Such
 // a node hands over, and does not campaign, as long as a peer has no such reason.
-type Unfitness string
+type Ineligibility string
 
 // The reasons, from the most serious.
 const (
-	UnfitDamaged Unfitness = "its store is damaged"
-	UnfitFull    Unfitness = "its disk is nearly full"
-	UnfitSlow    Unfitness = "it was much slower than the other nodes"
+	IneligibleDamaged Ineligibility = "its store is damaged"
+	IneligibleFull    Ineligibility = "its disk is nearly full"
+	IneligibleSlow    Ineligibility = "it was much slower than the other nodes"
 )
 
-// abstentionTicks is the time without a leader after which an unfit node
+// abstentionTicks is the time without a leader after which an ineligible node
 // campaigns, since it may be the only one that can win.
 const abstentionTicks = 4 * electionTicks
 
 // fitness is the Raft loop's view of whether its node should lead.
 type fitness struct {
-	unfit     Unfitness
-	isFull    bool
-	slowUntil time.Time
+	ineligibility Ineligibility
+	isFull        bool
+	slowUntil     time.Time
 }
 
 // updateFitness runs at each tick.
@@ -38,7 +38,7 @@ func (l *loop) updateFitness() {
 	var voterCount, fullCount int
 	for _, remote := range l.node.peers {
 		if report := remote.report.Load(); report.hasVote() {
-			if voterCount++; report.Unfit == UnfitFull {
+			if voterCount++; report.Unfit == IneligibleFull {
 				fullCount++
 			}
 		}
@@ -46,13 +46,13 @@ func (l *loop) updateFitness() {
 	l.log.disk.SetPeersFull(fullCount > 0 && fullCount == voterCount)
 	switch {
 	case l.damage.Rows != "":
-		l.unfit = UnfitDamaged
+		l.ineligibility = IneligibleDamaged
 	case l.isFull:
-		l.unfit = UnfitFull
+		l.ineligibility = IneligibleFull
 	case l.node.IsSlow() || time.Now().Before(l.slowUntil):
-		l.unfit = UnfitSlow
+		l.ineligibility = IneligibleSlow
 	default:
-		l.unfit = ""
+		l.ineligibility = ""
 	}
 }
 
@@ -61,7 +61,7 @@ func (l *loop) abstains() bool {
 	if l.isCatchingUp() {
 		return true
 	}
-	if l.unfit == "" || l.leadership != nil || l.silentTicks > abstentionTicks {
+	if l.ineligibility == "" || l.leadership != nil || l.silentTicks > abstentionTicks {
 		return false
 	}
 	for _, remote := range l.node.peers {
@@ -100,17 +100,17 @@ func (l *loop) transferLeadership() error {
 	return nil
 }
 
-// tickLeadership hands over if the node is unfit, and checks its speed.
+// tickLeadership hands over if the node is ineligible, and checks its speed.
 func (l *loop) tickLeadership() {
 	if l.isGrowing() {
 		return
 	}
-	if l.unfit != "" && l.raft.BasicStatus().LeadTransferee == raft.None {
+	if l.ineligibility != "" && l.raft.BasicStatus().LeadTransferee == raft.None {
 		successor := l.selectSuccessor(func(report *Report, progress tracker.Progress) bool {
 			return report.Unfit == "" && progress.State == tracker.StateReplicate && progress.Match+promotionLagEntries >= l.log.getLastID().Index
 		})
 		if successor != raft.None {
-			l.node.logger.Warn("handing the leadership over", "reason", l.unfit, "successor", successor)
+			l.node.logger.Warn("handing the leadership over", "reason", l.ineligibility, "successor", successor)
 			l.stopBatching()
 			l.raft.TransferLeader(successor)
 		}

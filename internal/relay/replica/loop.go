@@ -459,7 +459,7 @@ func (l *loop) applyEntry(entry *raftpb.Entry) error {
 func (l *loop) publishState() {
 	l.node.isSoleVoter.Store(l.leadership != nil && l.isGrowing())
 	report := Report{Role: RoleFollower, Term: l.log.hardState.GetTerm(), AppliedIndex: l.log.applied.GetIndex(), LogBytes: l.log.sizeBytes}
-	report.Unfit, report.Damage = l.unfit, l.damage.String()
+	report.Unfit, report.Damage = l.ineligibility, l.damage.String()
 	if l.log.damage != nil {
 		report.LogGap = l.log.damage.Error()
 	}

@@ -195,8 +195,8 @@ func (l *loop) replaceDamagedRows() error {
 	thirdID := getThirdNode(l.node.id, leaderID)
 	leader, third := l.node.peers[leaderID].report.Load(), l.node.peers[thirdID].report.Load()
 	// Two damaged followers take turns.
-	isThirdReady := third.hasVote() && (third.Unfit != UnfitDamaged || l.node.id < thirdID)
-	if leader.Role != RoleLeader || leader.Unfit == UnfitDamaged || !isThirdReady && !l.isGrowing() {
+	isThirdReady := third.hasVote() && (third.Unfit != IneligibleDamaged || l.node.id < thirdID)
+	if leader.Role != RoleLeader || leader.Unfit == IneligibleDamaged || !isThirdReady && !l.isGrowing() {
 		return nil
 	}
 	l.node.logger.Warn("copying the store from the other nodes, because it is damaged")

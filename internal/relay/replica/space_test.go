@@ -64,12 +64,12 @@ func TestSlowOrFullFollowerIsUnhealthy(t *testing.T) {
 }
 
 func TestRelayWithAFullNodeIsNotRedundant(t *testing.T) {
-	for unfit, expected := range map[Unfitness]bool{"": true, UnfitSlow: true, UnfitFull: false} {
+	for ineligibility, expected := range map[Ineligibility]bool{"": true, IneligibleSlow: true, IneligibleFull: false} {
 		status := Status{Nodes: []NodeStatus{
-			{Report: Report{Role: RoleLeader, Leader: 1}}, {Report: Report{Role: RoleFollower, Leader: 1}}, {Report: Report{Role: RoleFollower, Leader: 1, Unfit: unfit}},
+			{Report: Report{Role: RoleLeader, Leader: 1}}, {Report: Report{Role: RoleFollower, Leader: 1}}, {Report: Report{Role: RoleFollower, Leader: 1, Unfit: ineligibility}},
 		}}
 		if actual := status.IsRedundant(); actual != expected {
-			t.Errorf("IsRedundant is %v for the unfitness %q, expected %v", actual, unfit, expected)
+			t.Errorf("IsRedundant is %v for the ineligibility %q, expected %v", actual, ineligibility, expected)
 		}
 	}
 }

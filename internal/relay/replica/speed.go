@@ -109,8 +109,8 @@ func (l *loop) checkSpeed() {
 				l.node.logger.Debug("commits are slow, but the followers are not much faster", "commit_time", commitTime, "own_time", ownTime, "commit_time_of_followers", probeTime)
 				return nil
 			}
-			l.node.logger.Warn("giving up the leadership", "reason", UnfitSlow, "commit_time", commitTime, "commit_time_of_followers", probeTime)
-			l.slowUntil, l.unfit = time.Now().Add(slowPenalty), UnfitSlow
+			l.node.logger.Warn("giving up the leadership", "reason", IneligibleSlow, "commit_time", commitTime, "commit_time_of_followers", probeTime)
+			l.slowUntil, l.ineligibility = time.Now().Add(slowPenalty), IneligibleSlow
 			l.node.isSlow.Store(true)
 			l.node.goroutines.Go(l.node.waitUntilFast)
 			// A transfer would wait for the entries that are on their way.

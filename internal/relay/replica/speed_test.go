@@ -39,7 +39,7 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 	c.waitUntil("another node leads", func() bool {
 		c.putBlobs(confirmed, 5, 10_000)
 		leader := c.getReport(other).Leader
-		return leader != 0 && leader != slow && c.getReport(slow).Unfit == UnfitSlow
+		return leader != 0 && leader != slow && c.getReport(slow).Unfit == IneligibleSlow
 	})
 	c.limiters[slow].Store(nil)
 	c.waitUntil("the node takes users again", func() bool { return !c.getNode(slow).IsSlow() })

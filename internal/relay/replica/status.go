@@ -37,7 +37,7 @@ type Report struct {
 	// Problem says why a peer is unreachable.
 	Problem string `json:"problem,omitempty"`
 	// Unfit says why the node leaves the leadership to the others.
-	Unfit Unfitness `json:"unfit,omitempty"`
+	Unfit Ineligibility `json:"unfit,omitempty"`
 	// Damage describes stored data that the node has not repaired yet.
 	Damage string `json:"damage,omitempty"`
 	// LogGap says why the log lacks entries that the node may have acknowledged, until it has caught up.
@@ -70,7 +70,7 @@ const maxRedundantLagEntries = 1024
 // IsRedundant reports whether the relay serves, and would take mail after the loss of
 // any one node.
 func (s Status) IsRedundant() bool {
-	return s.areAllCurrent() && !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Unfit == UnfitFull })
+	return s.areAllCurrent() && !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Unfit == IneligibleFull })
 }
 
 // areAllCurrent reports whether one node leads and two follow with intact data. The reports

@@ -23,7 +23,7 @@ type tickTimer struct {
 // isSteady reports whether nothing can become due during a stride of steadyStrideTicks.
 func (l *loop) isSteady() bool {
 	own := l.node.state.Load()
-	if own.Leader == raft.None || l.unfit != "" || l.ticksUntilCampaign > 0 || l.leadership == nil && l.silentTicks > steadyStrideTicks+1 {
+	if own.Leader == raft.None || l.ineligibility != "" || l.ticksUntilCampaign > 0 || l.leadership == nil && l.silentTicks > steadyStrideTicks+1 {
 		return false
 	}
 	for _, remote := range l.node.peers {

@@ -11,21 +11,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestSlowCensusOutlivesItsCallersAndDelaysNone(t *testing.T) {
+func TestSlowCountOutlivesItsCallersAndDelaysNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var cache censusCache
+		var cache countCache
 		var runCount uint64
-		take := func(ctx context.Context) (Census, error) {
+		take := func(ctx context.Context) (AccountCounts, error) {
 			runCount++
 			time.Sleep(time.Minute)
-			return Census{ActiveAccounts: runCount}, ctx.Err()
+			return AccountCounts{ActiveAccounts: runCount}, ctx.Err()
 		}
 		requireResult := func(maxDuration, expectedDelay time.Duration, expectedRun uint64, expectsOutdated bool) {
 			t.Helper()
 			start := time.Now()
-			census, isOutdated, err := cache.get(t.Context(), maxDuration, take)
+			counts, isOutdated, err := cache.get(t.Context(), maxDuration, take)
 			require.NoError(t, err)
-			require.Equal(t, []any{expectedDelay, expectedRun, expectsOutdated}, []any{time.Since(start), census.ActiveAccounts, isOutdated})
+			require.Equal(t, []any{expectedDelay, expectedRun, expectsOutdated}, []any{time.Since(start), counts.ActiveAccounts, isOutdated})
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -35,31 +35,31 @@ func TestSlowCensusOutlivesItsCallersAndDelaysNone(t *testing.T) {
 		requireResult(5*time.Second, 0, 0, true)
 		requireResult(math.MaxInt64, 55*time.Second, 1, false)
 		requireResult(5*time.Second, 0, 1, false)
-		time.Sleep(censusReuseFactor * time.Minute)
+		time.Sleep(countReuseFactor * time.Minute)
 		requireResult(5*time.Second, 5*time.Second, 1, true)
 		requireResult(math.MaxInt64, 55*time.Second, 2, false)
 	})
 }
 
-func TestCheapOrFailedCensusIsNotReused(t *testing.T) {
+func TestCheapOrFailedCountIsNotReused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var cache censusCache
+		var cache countCache
 		var runCount uint64
 		errFirstRun := errors.New("the first run fails")
-		take := func(context.Context) (Census, error) {
+		take := func(context.Context) (AccountCounts, error) {
 			if runCount++; runCount == 1 {
 				time.Sleep(time.Minute)
-				return Census{}, errFirstRun
+				return AccountCounts{}, errFirstRun
 			}
-			time.Sleep(cheapCensusDuration)
-			return Census{ActiveAccounts: runCount}, nil
+			time.Sleep(cheapCountDuration)
+			return AccountCounts{ActiveAccounts: runCount}, nil
 		}
 		_, _, err := cache.get(t.Context(), time.Hour, take)
 		require.ErrorIs(t, err, errFirstRun)
 		_, isOutdated, _ := cache.get(t.Context(), time.Millisecond, take)
 		require.True(t, isOutdated)
-		census, _, err := cache.get(t.Context(), time.Hour, take)
+		counts, _, err := cache.get(t.Context(), time.Hour, take)
 		require.NoError(t, err)
-		require.Equal(t, uint64(3), census.ActiveAccounts, "run 2 began before the call")
+		require.Equal(t, uint64(3), counts.ActiveAccounts, "run 2 began before the call")
 	})
 }

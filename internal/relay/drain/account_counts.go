@@ -85,9 +85,9 @@ func (s *Service) countBacklog(reader store.Reader, owner address.Address, entry
 	return count, err
 }
 
-// Census is what would be lost, and who would be affected, if the relay stopped.
-type Census struct {
-	// TakenAt is when the census began.
+// AccountCounts says what would be lost, and who would be affected, if the relay stopped.
+type AccountCounts struct {
+	// TakenAt is when the count began.
 	TakenAt time.Time
 	// ActiveAccounts and DormantAccounts count the addresses whose user has not
 	// moved; see mailbox.DormancyThreshold.
@@ -112,26 +112,26 @@ type Census struct {
 	Arrivals      mailbox.Arrivals
 }
 
-// GetCensus reads every account, which takes seconds on a large relay, and minutes on a saturated one. It reuses
+// GetAccountCounts reads every account, which takes seconds on a large relay, and minutes on a saturated one. It reuses
 // a recent result, except for the Arrivals. If ctx ends first, the count goes on for later calls.
-func (s *Service) GetCensus(ctx context.Context) (Census, error) {
-	census, _, err := s.GetCensusWithin(ctx, math.MaxInt64)
-	return census, err
+func (s *Service) GetAccountCounts(ctx context.Context) (AccountCounts, error) {
+	counts, _, err := s.GetAccountCountsWithin(ctx, math.MaxInt64)
+	return counts, err
 }
 
-// GetCensusWithin is GetCensus, unless the count takes longer than maxDuration. Then isOutdated is true,
-// and census is the previous result, or has a zero TakenAt.
-func (s *Service) GetCensusWithin(ctx context.Context, maxDuration time.Duration) (census Census, isOutdated bool, err error) {
-	if census, isOutdated, err = s.censuses.get(ctx, maxDuration, s.takeCensus); err != nil {
-		return census, false, err
+// GetAccountCountsWithin is GetAccountCounts, unless the count takes longer than maxDuration. Then isOutdated is true,
+// and counts is the previous result, or has a zero TakenAt.
+func (s *Service) GetAccountCountsWithin(ctx context.Context, maxDuration time.Duration) (counts AccountCounts, isOutdated bool, err error) {
+	if counts, isOutdated, err = s.countes.get(ctx, maxDuration, s.countAccounts); err != nil {
+		return counts, false, err
 	}
 	stats, err := s.GetStats(ctx)
-	census.Arrivals = stats.Arrivals
-	return census, isOutdated, err
+	counts.Arrivals = stats.Arrivals
+	return counts, isOutdated, err
 }
 
-func (s *Service) takeCensus(ctx context.Context) (Census, error) {
-	census := Census{TakenAt: s.options.Mailboxes.ConvertToWallTime(s.options.Clock.Now())}
+func (s *Service) countAccounts(ctx context.Context) (AccountCounts, error) {
+	counts := AccountCounts{TakenAt: s.options.Mailboxes.ConvertToWallTime(s.options.Clock.Now())}
 	destinations := map[uint64]bool{}
 	var closing shutdown.State
 	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
@@ -142,9 +142,9 @@ func (s *Service) takeCensus(ctx context.Context) (Census, error) {
 		return err
 	})
 	if err != nil {
-		return census, err
+		return counts, err
 	} else if closing.Notice != nil {
-		census.Awareness = new(shutdown.Awareness)
+		counts.Awareness = new(shutdown.Awareness)
 	}
 	err = s.options.Mailboxes.VisitAccounts(ctx, func(reader store.Reader, holder account.Account) error {
 		if holder.State == account.Deleted || holder.Restriction == account.Banned {
@@ -157,29 +157,29 @@ func (s *Service) takeCensus(ctx context.Context) (Census, error) {
 		switch current := usage.state; {
 		case current.hasMoved(holder):
 			if !current.isLocalMove && !destinations[current.destination] {
-				census.MovedUsers++
+				counts.MovedUsers++
 				destinations[current.destination] = current.destination != 0
 			}
 		case usage.Mailbox.IsDormant:
-			census.DormantAccounts++
+			counts.DormantAccounts++
 		default:
-			census.ActiveAccounts++
+			counts.ActiveAccounts++
 		}
-		if census.Awareness != nil && !usage.state.hasMoved(holder) {
-			if err := census.Awareness.AddUser(reader, closing.Notice, holder.Address, usage.Mailbox.DeviceCount > 0); err != nil {
+		if counts.Awareness != nil && !usage.state.hasMoved(holder) {
+			if err := counts.Awareness.AddUser(reader, closing.Notice, holder.Address, usage.Mailbox.DeviceCount > 0); err != nil {
 				return err
 			}
 		}
-		census.UnfetchedMessages += uint64(usage.Mailbox.UnfetchedCount)
-		census.UnfetchedAccounts += countIf(usage.Mailbox.UnfetchedCount > 0)
-		census.UnforwardedMessages += uint64(usage.UnforwardedCount)
-		census.FailingForwards += countIf(usage.Drain != nil && usage.Drain.Problem != "")
-		census.RefusedForwards += countIf(usage.state.isOverride && slices.ContainsFunc(usage.state.targets, func(entry target) bool { return entry.hasRefused() }))
-		census.DormantMessages += countIf(usage.Mailbox.IsDormant) * uint64(usage.Mailbox.UnfetchedCount)
-		census.FullMailboxes += countIf(usage.Mailbox.IsFull)
+		counts.UnfetchedMessages += uint64(usage.Mailbox.UnfetchedCount)
+		counts.UnfetchedAccounts += countIf(usage.Mailbox.UnfetchedCount > 0)
+		counts.UnforwardedMessages += uint64(usage.UnforwardedCount)
+		counts.FailingForwards += countIf(usage.Drain != nil && usage.Drain.Problem != "")
+		counts.RefusedForwards += countIf(usage.state.isOverride && slices.ContainsFunc(usage.state.targets, func(entry target) bool { return entry.hasRefused() }))
+		counts.DormantMessages += countIf(usage.Mailbox.IsDormant) * uint64(usage.Mailbox.UnfetchedCount)
+		counts.FullMailboxes += countIf(usage.Mailbox.IsFull)
 		return nil
 	}, nil)
-	return census, err
+	return counts, err
 }
 
 func countIf(condition bool) uint64 {
