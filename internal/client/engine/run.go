@@ -74,6 +74,14 @@ func (c *Client) Run(ctx context.Context) error {
 	return err
 }
 
+// isRunning reports whether this Client is in a call of Run.
+func (c *Client) isRunning() bool {
+	for range c.followers.Range {
+		return true
+	}
+	return false
+}
+
 // reconcileSiblings waits until every mailbox that works has been read.
 func (c *Client) reconcileSiblings(ctx context.Context) (time.Time, error) {
 	const retryInterval = 10 * time.Second

@@ -25,8 +25,20 @@ func (c *Client) send(ctx context.Context, queue func(context.Context) error) er
 	if err := queue(ctx); err != nil {
 		return err
 	}
-	c.LogFailure(ctx, "submit messages", c.submitQueued(ctx))
+	if !c.isRunRetrying() {
+		c.LogFailure(ctx, "submit messages", c.submitQueued(ctx))
+	}
 	return nil
+}
+
+// isRunRetrying reports whether Run is active while no relay of the user works. A submission would
+// then wait for Run's attempt, and afterwards for the timeouts of its own.
+func (c *Client) isRunRetrying() bool {
+	if !c.isRunning() {
+		return false
+	}
+	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
+	return err == nil && !facts.HasWorkingRoute()
 }
 
 // sendUpdate is send for one transaction.

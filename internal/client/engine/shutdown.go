@@ -180,13 +180,8 @@ func listDomains(addresses []profile.Address) (domains []string) {
 // adoptSiblingMove reports whether the account record has a newer relay list than status. It reads
 // the record only if status advises a move, which must not override that of another device.
 func (c *Client) adoptSiblingMove(ctx context.Context, status types.Status) bool {
-	isRunning := false
-	c.followers.Range(func(_, _ any) bool {
-		isRunning = true // Run watches the record.
-		return false
-	})
 	advisesMove := len(status.Shutdowns) > 0 || slices.ContainsFunc(status.Relays, func(relay types.RelayStatus) bool { return relay.Problem != "" })
-	if !advisesMove || isRunning {
+	if !advisesMove || c.isRunning() { // Run watches the record.
 		return false
 	}
 	if hasSiblings, err := profile.Read(c.Profile, c.Records.HasLinkedSiblings); err != nil || !hasSiblings {
