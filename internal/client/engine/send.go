@@ -37,8 +37,8 @@ func (c *Client) isRunRetrying() bool {
 	if !c.isRunning() {
 		return false
 	}
-	facts, err := profile.Read(c.Profile, (*store.Tx).LoadFacts)
-	return err == nil && !facts.HasWorkingRoute()
+	ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
+	return err == nil && !ownRelays.HasWorkingRoute()
 }
 
 // sendUpdate is send for one transaction.
