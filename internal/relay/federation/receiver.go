@@ -76,6 +76,7 @@ type Receiver struct {
 	options                    ReceiverOptions
 	backlogCommits, queryScans *semaphore.Weighted
 	queryRate                  *ratelimit.Limiter[string]
+	fences                     fences
 
 	mutex         sync.Mutex
 	requestCounts map[string]int

@@ -128,53 +128,65 @@ func (r *Receiver) handleLargeMessage(ctx context.Context, request peer.Request)
 	return r.receiveBatch(ctx, request.Sender, received)
 }
 
-// receiveBatch commits the mail, the exceptions and the sender's mark in one transaction.
-// A batch that does not follow the stored mark, such as a repeat, changes nothing and gets
-// the stored reply.
-func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *streamBatch) ([]byte, error) {
+// receiveBatch returns the encoded reply to a batch, a probe or a ping.
+func (r *Receiver) receiveBatch(ctx context.Context, sender string, received *streamBatch) (_ []byte, err error) {
 	if received.domain != r.options.Domain {
 		return nil, r.newForeignDomainError()
 	}
-	var reply queue.Reply
-	var isStored bool
-	var err error
-	key := buildMarkKey(sender, received.stream)
 	if r.options.NoteRequest != nil {
 		r.options.NoteRequest(sender, received.senderEpoch)
 	}
-	if len(received.messages) == 0 {
-		if reply.Mark = received.previous; !received.isPing {
-			// The mark of a replaced leader would look like a loss, so this is no local view.
-			err = r.options.Store.View(ctx, func(reader store.Reader) (err error) {
-				reply, err = loadMark(reader, key)
-				return err
-			})
-		}
-	} else {
-		class := envelope.Chat
-		if received.stream == queue.StreamUpdate {
-			class = envelope.Update
-		}
-		refusals := r.checkMessages(ctx, sender, class, received.messages)
-		err = r.commitMail(ctx, class, received.hasBacklog, func(tx *store.Tx) (err error) {
-			if reply, err = loadMark(tx, key); err != nil || reply.Mark != received.previous {
-				return err
-			}
-			reply, isStored = queue.Reply{Mark: received.getMark(), SettleVersion: received.settleVersion}, true
-			reply.Exceptions, err = r.deliverMessages(tx, received, refusals)
-			tx.Set(key, encodeMark(reply, r.options.Clock.Now()))
-			return err
-		})
+	var reply queue.Reply
+	serve := func() (err error) {
+		reply, err = r.applyBatch(ctx, sender, received)
+		return err
+	}
+	switch {
+	case len(received.messages) == 0 && received.isPing:
+		reply.Mark = received.previous
+	case received.stream == queue.StreamUpdate:
+		err = r.fences.runInOrder(ctx, sender, received, serve)
+	default:
+		err = serve()
 	}
 	if err != nil {
 		return nil, err
 	}
+	reply.Lineage = r.options.Store.GetLineage()
+	return encodeReply(reply, received.knownEpoch), nil
+}
+
+// applyBatch commits the mail, the exceptions and the sender's mark in one transaction.
+// A probe, or a batch that does not follow the stored mark, changes nothing and gets the stored reply.
+func (r *Receiver) applyBatch(ctx context.Context, sender string, received *streamBatch) (reply queue.Reply, err error) {
+	key := buildMarkKey(sender, received.stream)
+	if len(received.messages) == 0 {
+		// The mark of a replaced leader would look like a loss, so this is no local view.
+		err = r.options.Store.View(ctx, func(reader store.Reader) (err error) {
+			reply, err = loadMark(reader, key)
+			return err
+		})
+		return reply, err
+	}
+	class := envelope.Chat
+	if received.stream == queue.StreamUpdate {
+		class = envelope.Update
+	}
+	refusals, isStored := r.checkMessages(ctx, sender, class, received.messages), false
+	err = r.commitMail(ctx, class, received.hasBacklog, func(tx *store.Tx) (err error) {
+		if reply, err = loadMark(tx, key); err != nil || reply.Mark != received.previous {
+			return err
+		}
+		reply, isStored = queue.Reply{Mark: received.getMark(), SettleVersion: received.settleVersion}, true
+		reply.Exceptions, err = r.deliverMessages(tx, received, refusals)
+		tx.Set(key, encodeMark(reply, r.options.Clock.Now()))
+		return err
+	})
 	// A repeat gets no position: damage may have removed mail since, and left its mark.
 	if isStored {
 		reply.Position = r.options.Store.GetPosition()
 	}
-	reply.Lineage = r.options.Store.GetLineage()
-	return encodeReply(reply, received.knownEpoch), nil
+	return reply, err
 }
 
 // deliverMessages delivers each message that has no refusals.

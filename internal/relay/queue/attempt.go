@@ -106,6 +106,7 @@ func (a *attempt) run(ctx context.Context) error {
 	case isPurged:
 		return a.refuseThrough(ctx, refuseThrough, envelope.NewResult(554, reasonPurged))
 	case needsProbe && a.domain != q.options.Domain:
+		a.fenceBatch(ctx)
 		return a.send(ctx, nil)
 	case needsMark:
 		if err := q.recordRemoteMark(ctx, a.domain, s.kind); err != nil {
@@ -151,6 +152,18 @@ func (a *attempt) run(ctx context.Context) error {
 	// A replicated store repairs the body, and until then it blocks nothing.
 	q.logStoreError(ctx, err)
 	return a.settleAll(ctx, a.sections[:1], NewDamageResult(err))
+}
+
+// fenceBatch raises the settle version if a batch of updates may still be on its way. The probe that follows
+// makes the destination refuse that batch, so that its sections can be skipped. A failure can cost a repeat.
+func (a *attempt) fenceBatch(ctx context.Context) {
+	if !a.stream.needsFence {
+		return
+	}
+	err := a.settle(ctx, settlement{})
+	if a.stream.needsFence = err != nil; err != nil {
+		a.queue.logStoreError(ctx, err)
+	}
 }
 
 func getLastSequence(sections []*section) uint64 {
@@ -263,7 +276,7 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 		err = errors.New("the reply has no result")
 	}
 	if err != nil {
-		err = destinationError{err}
+		err, s.needsFence = destinationError{err}, s.needsFence || s.kind == StreamUpdate && len(messages) > 0
 	} else if a.noteAnswer(reply, len(messages) == 0); reply.IsForeign {
 		err = a.dropMark(ctx)
 	}

@@ -112,6 +112,8 @@ type stream struct {
 
 	// Only the running attempt uses the rest.
 
+	// needsFence is true if a batch of updates has failed, or an earlier run may have sent one, and settleVersion has not risen since.
+	needsFence bool
 	// hasRecordedMark is true once recordRemoteMark has succeeded.
 	hasRecordedMark bool
 	// batchLimit, unless zero, bounds the messages of a batch. singleFailureCount counts

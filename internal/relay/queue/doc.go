@@ -50,6 +50,9 @@
 //     greater one is on an old disk, and distrusts the mark.
 //  3. After a start, a failure or a change of the peer's epoch, a stream reads its mark with an
 //     empty batch, a probe.
+//  4. No batch of updates is stored after a probe has shown it missing. The receiver serves a
+//     sender's probes and batches in turn, and refuses a batch with a lower settle version than
+//     the last probe's. The sender raises that version after a failed batch, and after a start.
 //
 // A destination that has confirmed mail within 30 days is pinged after 4 to 5 idle minutes, at a full
 // minute, and a relay asks for a ping when it starts. With a server that has no marks, a crash repeats up to

@@ -55,6 +55,8 @@ type remote struct {
 	isDead, isSilent, losesReplies, lacksMarks, isUnknown bool
 	isForeign                                             bool
 	batchCount, probeCount                                int
+	// batchVersion is the settle version of the last batch, and probeVersion the greatest of any probe.
+	batchVersion, probeVersion uint64
 	// replyDelay is added to the round trip.
 	replyDelay time.Duration
 }
@@ -193,9 +195,9 @@ func (f *fixture) Deliver(ctx context.Context, batch Batch) (reply Reply, err er
 	var isSilent bool
 	f.useRemote(batch.Domain, func(r *remote) {
 		if isSilent = r.isSilent; len(batch.Messages) == 0 {
-			r.probeCount++
+			r.probeCount, r.probeVersion = r.probeCount+1, max(r.probeVersion, batch.SettleVersion)
 		} else {
-			r.batchCount++
+			r.batchCount, r.batchVersion = r.batchCount+1, batch.SettleVersion
 		}
 		if r.isDead || r.isUnknown && batch.IsKnownDomain || r.isSilent || f.isCutOff || slices.Contains(texts, "poison") {
 			err = errConnectionRefused

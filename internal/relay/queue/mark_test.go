@@ -33,6 +33,24 @@ func TestMarkCompletesDeliveriesAfterACrashAndTheEndOfTheLease(t *testing.T) {
 	})
 }
 
+func TestProbeAfterABatchWithoutAReplyHasAGreaterSettleVersion(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runFixture(t, func(t *testing.T, f *fixture) {
+			f.useRemote(one, func(r *remote) { r.isSilent = true })
+			f.enqueueLeased("text", alice)
+			if time.Sleep(10 * time.Second); isRestarted {
+				f.restartOnDisk(f.copyDisk())
+			}
+			time.Sleep(3 * time.Minute)
+			f.useRemote(one, func(r *remote) {
+				if r.batchCount != 1 || r.probeVersion <= r.batchVersion {
+					t.Errorf("restarted = %t: %d batches have the version %d and the probes %d, expected one batch and a greater one", isRestarted, r.batchCount, r.batchVersion, r.probeVersion)
+				}
+			})
+		})
+	}
+}
+
 func TestLeasedRecipientIsNotRetriedExceptAsAWholeMessage(t *testing.T) {
 	runFixture(t, func(_ *testing.T, f *fixture) {
 		f.modify(func() { f.replyCodes[alice], f.replyCodes[bob] = 452, envelope.CodeSendWhole })

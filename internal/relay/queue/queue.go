@@ -253,6 +253,7 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 		for kind := range d.streams {
 			// The destination may have more than the saved cursor says.
 			d.streams[kind].needsProbe = d.streams[kind].hasPending()
+			d.streams[kind].needsFence = d.streams[kind].needsProbe && d.streams[kind].kind == StreamUpdate
 		}
 	}
 	return damaged, err
