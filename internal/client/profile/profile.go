@@ -66,7 +66,7 @@ type Profile struct {
 	nextEventMutex sync.Mutex
 }
 
-// New returns a Client without a profile.
+// New returns a Profile that has no store and no key yet.
 func New(options types.Options) *Profile {
 	c := &Profile{Options: options, Network: options.Network, Clock: options.Clock, Logger: options.Logger}
 	if c.Network == nil {

@@ -122,7 +122,7 @@ func (s *Service) GetAccountCounts(ctx context.Context) (AccountCounts, error) {
 // GetAccountCountsWithin is GetAccountCounts, unless the count takes longer than maxDuration. Then isOutdated is true,
 // and counts is the previous result, or has a zero TakenAt.
 func (s *Service) GetAccountCountsWithin(ctx context.Context, maxDuration time.Duration) (counts AccountCounts, isOutdated bool, err error) {
-	if counts, isOutdated, err = s.countes.get(ctx, maxDuration, s.countAccounts); err != nil {
+	if counts, isOutdated, err = s.countCache.get(ctx, maxDuration, s.countAccounts); err != nil {
 		return counts, false, err
 	}
 	stats, err := s.GetStats(ctx)
