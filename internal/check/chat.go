@@ -152,6 +152,7 @@ func (c *Checker) checkChatArrived(path *delivery, message uint64) {
 		if slowest = (interval{period.start, max(slowest.end, stored)}); stored == forever && !result.isViolated {
 			continue
 		}
+		path.addChatByFault(period)
 		if path.addLatency(&c.summary.ChatLatency, &c.summary.HealthyChat, &c.summary.FaultyChat, period) &&
 			c.options.PeakStart <= period.start && period.start <= c.options.PeakEnd {
 			c.summary.HealthyPeakChat.AddInterval(period.start, period.end)

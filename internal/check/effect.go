@@ -204,6 +204,16 @@ func (d *delivery) attributeChatDelay(period interval) {
 	}
 }
 
+// addChatByFault looks only at the start of period, so that the latency does not decide whether it counts.
+func (d *delivery) addChatByFault(period interval) {
+	faults := d.listFaults(interval{period.start, period.start}, d.listRelays(), slices.Concat(d.sender.devices, d.recipient.devices))
+	if len(faults) > 0 && !slices.ContainsFunc(faults, func(other knownFault) bool { return other.key != faults[0].key }) {
+		latencies := d.summary.ChatByFault[faults[0].key]
+		latencies.AddInterval(period.start, period.end)
+		setEntry(&d.summary.ChatByFault, faults[0].key, latencies)
+	}
+}
+
 func (c *Checker) attributeChangeDelays(mover *user) {
 	for _, list := range mover.lists[1:] {
 		if period := (interval{min(list.call.start, list.at), list.call.end}); period.end != forever && c.isDelayed(period, c.options.Delays.Change) {

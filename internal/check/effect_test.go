@@ -67,7 +67,11 @@ func TestFaultOfAnotherHostsClientProcessDelaysChat(t *testing.T) {
 		t.Fatal(err)
 	}
 	expected := FaultEffect{DelayedChat: 1, AffectedUsers: 1, LongestDelay: 65 * time.Second, Slowest: "a message from user 0 to user 1", Recovery: 5 * time.Second}
-	if actual := checker.Finish().FaultEffects; len(actual) != 1 || actual["faults.0"] != expected {
+	summary := checker.Finish()
+	if latencies := summary.ChatByFault["faults.0"]; len(summary.ChatByFault) != 1 || latencies.Count() != 1 || latencies.Max != expected.LongestDelay {
+		t.Errorf("the latencies are %+v, expected one of %v for faults.0", summary.ChatByFault, expected.LongestDelay)
+	}
+	if actual := summary.FaultEffects; len(actual) != 1 || actual["faults.0"] != expected {
 		t.Errorf("the effects are %+v, expected %+v for faults.0", actual, expected)
 	}
 	if exported := slices.Concat(getEvents(findHost(carol) + 1)...); len(exported) > 0 {

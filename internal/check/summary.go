@@ -148,6 +148,8 @@ type Summary struct {
 	Maxima     map[string]int64 `json:"maxima"`
 	// FaultEffects has the keys of history.Event.GetFaultKey, and NoFault.
 	FaultEffects map[string]FaultEffect `json:"fault_effects,omitempty"`
+	// ChatByFault has the samples of ChatLatency that began while one key's faults alone, or their aftermath, were on the path.
+	ChatByFault map[string]Histogram `json:"chat_by_fault,omitempty"`
 
 	SaveToApplied    Histogram `json:"save_to_applied"`
 	ReleaseToApplied Histogram `json:"release_to_applied"`
@@ -190,6 +192,11 @@ func (s *Summary) Merge(other *Summary) {
 	addCounts(s.Counters, other.Counters)
 	for key, effect := range other.FaultEffects {
 		s.addEffect(key, effect)
+	}
+	for key, added := range other.ChatByFault {
+		total := s.ChatByFault[key]
+		total.Merge(added)
+		setEntry(&s.ChatByFault, key, total)
 	}
 	s.RecipientOrder.merge(other.RecipientOrder)
 	s.ChunkMembership.merge(other.ChunkMembership)

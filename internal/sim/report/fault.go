@@ -28,10 +28,12 @@ type FaultResult struct {
 	EndSeconds   float64  `json:"end_seconds"`
 	IsPermanent  bool     `json:"permanent,omitempty"`
 	check.FaultEffect
+	// ChatLatency covers the chat that was sent during the fault or 30 s after it, with no other fault on its path.
+	ChatLatency Latency `json:"chat_latency_seconds,omitzero"`
 }
 
 // setFaultResults takes the number of fired faults by the index of their entry.
-func (r *Report) setFaultResults(effects map[string]check.FaultEffect, firedCounts map[int]int64) {
+func (r *Report) setFaultResults(total *check.Summary, firedCounts map[int]int64) {
 	findResult := func(key string) *FaultResult {
 		index := slices.IndexFunc(r.FaultResults, func(result FaultResult) bool { return result.Key == key })
 		if index < 0 {
@@ -56,9 +58,12 @@ func (r *Report) setFaultResults(effects map[string]check.FaultEffect, firedCoun
 		}
 	}
 	if len(r.FaultResults) > 0 {
-		for _, key := range slices.Sorted(maps.Keys(effects)) {
-			findResult(key).FaultEffect = effects[key]
+		for _, key := range slices.Sorted(maps.Keys(total.FaultEffects)) {
+			findResult(key).FaultEffect = total.FaultEffects[key]
 		}
+	}
+	for index := range r.FaultResults {
+		r.FaultResults[index].ChatLatency = summarizeLatency(new(total.ChatByFault[r.FaultResults[index].Key]))
 	}
 }
 
@@ -118,6 +123,9 @@ func (f FaultResult) describeEffect() (sentences []string) {
 		sentences = append(sentences, "Delayed: nothing.")
 	} else {
 		sentences = append(sentences, fmt.Sprintf("Delayed: %s. The slowest took %s: %s.", delayed, formatSeconds(f.LongestDelay.Seconds()), f.Slowest))
+	}
+	if chat := f.ChatLatency; chat.Count > 0 {
+		sentences = append(sentences, fmt.Sprintf("Chat with only this fault on its path: p99 %v, of %s.", chat.P99, formatAmount(chat.Count, "arrival")))
 	}
 	if f.Undelivered > 0 {
 		sentences = append(sentences, fmt.Sprintf("Never arrived: %s.", formatCount(f.Undelivered)))

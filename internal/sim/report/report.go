@@ -244,7 +244,7 @@ func Merge(directories ...string) (*Report, error) {
 		report.Notes = append(report.Notes, fmt.Sprintf("%d hosts lost power and resumed. The CPU time, operations and bytes of their relays count only from then.", len(report.ResumedHosts)))
 	}
 	report.setResults(total, float64(userHostCount)/float64(max(report.HostCount-report.RelayHostCount, 1)))
-	report.setFaultResults(total.FaultEffects, firedCounts)
+	report.setFaultResults(total, firedCounts)
 	return report, nil
 }
 

@@ -202,13 +202,16 @@ func TestPageExplainsExemptionsAndThenEachFault(t *testing.T) {
 			DelayedUpdates: 600, AffectedUsers: 4, ResentChat: 1, Recovery: time.Duration(10+index) * time.Second,
 			LongestDelay: time.Duration(90-index) * time.Second, Slowest: fmt.Sprint("<update ", index, ">"),
 		}}
+		var latencies check.Histogram
+		latencies.AddInterval(0, time.Duration(3-index)*time.Second)
+		host.Check.ChatByFault = map[string]check.Histogram{"faults.0": latencies}
 		hosts = append(hosts, host)
 	}
 	hosts[1].Timeline = &timeline.Timeline{Faults: []timeline.Fault{{Key: "faults.0", Kind: "relay_kill", Target: "relay2.test node 1", StartSeconds: 60, EndSeconds: 120}}}
 	_, page := writeReport(t, hosts...)
 	requireInOrder(t, page, "6 late updates", "The relays that had the mail were down", "<b>reach</b>",
 		"relay_kill (faults.0)", "Fired 1 time on relay2 node 1, between 1m0s and 2m0s.", "Delayed: 1,200 updates. The slowest took 1m30s: &lt;update 0&gt;.",
-		"Affected: 8 users.", "Repeated: 2 chat submissions.", "ended 11s after the fault did", "client_pause (faults.1)", "on no host")
+		"p99 3", "of 2 arrivals.", "Affected: 8 users.", "Repeated: 2 chat submissions.", "ended 11s after the fault did", "client_pause (faults.1)", "on no host")
 }
 
 func requireInOrder(t *testing.T, page string, texts ...string) {
