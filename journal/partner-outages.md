@@ -36,5 +36,9 @@ only each other and a third cannot report anything once both others are dead.
 The first version reported the stored sum. Devices derive the outage's start from it, so two of them could differ by an hour, and
 after a calendar jump in a simulation they raced with the round. The report now includes the time since the last round.
 
+The round still stored that time only after its probes, and only if they showed a working network. A crash or a partition during them took back
+what had been reported: an hour in real life, and all 4 days of a calendar jump in 1 of 8,000 seeds, whose device then did not move. The round now first stores what
+it has reported, so an interval counts by the network at its start. The two schedules are `observer-crashes-after-a-jump.txt` and `observer-is-cut-off-after-a-jump.txt`.
+
 The report also carries the closing date of the relay's last notice. A device that was offline for the whole notice period
 then moves as soon as it returns, not 3 days after the relay has stopped.

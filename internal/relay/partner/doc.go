@@ -8,7 +8,7 @@
 // It probes each once an hour, so a relay's partners need not name it in turn. GET
 // /vostok/v1/outages/DOMAIN returns the duration of a continuous outage in milliseconds, and
 // the closing_date of the last notice. The duration survives restarts and changes of leader. It
-// leaves out the first hour, and the time in which the observer was not running or reached no
-// other relay. A relay observes at most 1,024 relays that it has not named, four per registered
-// domain, and forgets one after 3 years of silence.
+// leaves out the first hour, the time in which the observer was not running, and each hour at
+// whose start it reached no other relay. A relay observes at most 1,024 relays that it has not
+// named, four per registered domain, and forgets one after 3 years of silence.
 package partner

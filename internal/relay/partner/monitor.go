@@ -2,6 +2,7 @@ package partner
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -124,9 +125,26 @@ func (r reading) measureObserved(previous reading, scale float64) time.Duration 
 	return r.time.Sub(previous.time) - max(elapsed-2*ProbeInterval, 0)
 }
 
-// runRound probes each observed relay. It adds the time between the last round and
-// start to the silence of those that fail, unless this relay's own network has failed.
+// startRound stores the outages as GetOutage has reported them, so that a crash or a network
+// failure during the probes shortens none. It returns the time since the last round.
+func (m *Monitor) startRound(ctx context.Context, start reading) (observed time.Duration, _ error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	observed, changed := max(start.measureObserved(m.lastRound, m.options.Clock.Scale()), 0), map[string]row{}
+	for domain, current := range m.rows {
+		if current.silence > 0 && m.wasConnected {
+			current.silence += observed
+			changed[domain] = current
+		}
+	}
+	m.lastRound = start
+	return observed, m.commitRows(ctx, changed)
+}
+
+// runRound probes each observed relay. An outage begins with the time since the last
+// round, unless this relay's own network has failed.
 func (m *Monitor) runRound(ctx context.Context, start reading) error {
+	observed, startErr := m.startRound(ctx, start)
 	m.mutex.Lock()
 	domains := slices.AppendSeq(slices.Clone(m.options.Partners), maps.Keys(m.rows))
 	m.mutex.Unlock()
@@ -138,8 +156,8 @@ func (m *Monitor) runRound(ctx context.Context, start reading) error {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	observed, changed := start.measureObserved(m.lastRound, m.options.Clock.Scale()), map[string]row{}
-	m.lastRound, m.wasConnected = start, isConnected
+	m.wasConnected = isConnected
+	changed := map[string]row{}
 	for _, domain := range domains {
 		current, increment := m.rows[domain], observed
 		if enrolledAt, hasEnrolled := m.enrolledAt[domain]; hasEnrolled {
@@ -147,8 +165,8 @@ func (m *Monitor) runRound(ctx context.Context, start reading) error {
 		}
 		if info, hasAnswered := answers[domain]; hasAnswered {
 			current = m.buildAnsweredRow(info)
-		} else if isConnected {
-			current.silence += max(increment, 0)
+		} else if isConnected && current.silence == 0 {
+			current.silence = max(increment, 0)
 		}
 		if !m.isNamed(domain) && (!current.isEnrolled || current.silence > maxSilence) {
 			current = row{}
@@ -156,7 +174,7 @@ func (m *Monitor) runRound(ctx context.Context, start reading) error {
 		changed[domain] = current
 	}
 	maps.DeleteFunc(m.enrolledAt, func(_ string, enrolledAt time.Time) bool { return enrolledAt.Before(start.time) })
-	return m.commitRows(ctx, changed)
+	return errors.Join(startErr, m.commitRows(ctx, changed))
 }
 
 // isConnected reports whether a relay other than the silent ones answers. A relay that

@@ -163,8 +163,11 @@ func TestOutageExcludesTheTimeWithoutANetwork(t *testing.T) {
 		f.stopRelay(subjectDomain)
 		time.Sleep(day)
 		f.stopRelay(referenceDomain)
-		time.Sleep(5 * day)
-		f.requireOutage(day - ProbeInterval)
+		// The interval in which the network fails counts, and the one in which it returns does not.
+		time.Sleep(ProbeInterval / 2)
+		f.requireOutage(day - ProbeInterval/2)
+		time.Sleep(5*day - ProbeInterval/2)
+		f.requireOutage(day)
 		f.setRelay(api.Info{Domain: referenceDomain})
 		time.Sleep(day)
 		f.requireOutage(2*day - ProbeInterval)
