@@ -161,7 +161,7 @@ func (r *saturationRun) newChatLoad(from, to, batchSize int) workFunc {
 	return func(ctx context.Context, index int) (acceptedCount int) {
 		mails := make([]submit.Mail, batchSize)
 		for position := range mails {
-			mails[position] = buildUniqueMail(messages[index], buildLogin(to, mathrand.N(loadAccountCount)).Address)
+			mails[position] = buildUniqueMail(messages[index], buildLogin(to, mathrand.N(loadAccountCount)).Address, position)
 		}
 		results, _ := submitters[index].SubmitBatch(ctx, buildLogin(from, index), mails)
 		if acceptedCount = countAccepted(results); acceptedCount < batchSize {
@@ -171,10 +171,18 @@ func (r *saturationRun) newChatLoad(from, to, batchSize int) workFunc {
 	}
 }
 
-// buildUniqueMail changes the Message-ID of template, because relays discard repeats.
-func buildUniqueMail(template []byte, recipient address.Address) submit.Mail {
-	const field = "Message-ID: <"
-	return submit.Mail{Recipients: []address.Address{recipient}, Raw: bytes.Replace(template, []byte(field), fmt.Appendf(nil, "%s%x.", field, mathrand.Uint64()), 1)}
+const messageIDField = "Message-ID: <"
+
+// buildUniqueMail adds index and a random number to the Message-ID of template, because relays discard repeats.
+func buildUniqueMail(template []byte, recipient address.Address, index int) submit.Mail {
+	prefix := fmt.Appendf(nil, "%s%d.%x.", messageIDField, index, mathrand.Uint64())
+	return submit.Mail{Recipients: []address.Address{recipient}, Raw: bytes.Replace(template, []byte(messageIDField), prefix, 1)}
+}
+
+func parseMailIndex(mail []byte) (index int, err error) {
+	_, messageID, _ := bytes.Cut(mail, []byte(messageIDField))
+	_, err = fmt.Fscanf(bytes.NewReader(messageID), "%d.", &index)
+	return index, err
 }
 
 func countAccepted(results []submit.Result) int {
@@ -293,6 +301,7 @@ func (r *saturationRun) measurePhase(phase string, offer offerFunc) float64 {
 		slices.Sort(path.latencies)
 		if phase == "overload" {
 			r.b.ReportMetric(path.latencies[len(path.latencies)*99/100].Seconds(), name+"-p99-s")
+			r.b.ReportMetric(float64(path.missingCount), name+"-undelivered")
 		}
 	}
 	servedCount := last.servedCount - first.servedCount
@@ -318,6 +327,8 @@ type quietPath struct {
 
 	mutex     sync.Mutex
 	latencies []time.Duration
+	// missingCount counts the messages from before measuredFrom that have not arrived at the end.
+	missingCount int
 }
 
 func (p *quietPath) startPair(ctx context.Context, r *saturationRun, accountIndex int, clients *sync.WaitGroup) {
@@ -325,10 +336,10 @@ func (p *quietPath) startPair(ctx context.Context, r *saturationRun, accountInde
 	message, submitter, reader := relaytest.NewMail(r.b, sender.Address), submit.New(r.newClient()), r.newClient()
 	start := time.Now().Add(mathrand.N(quietInterval))
 	getDueTime := func(index int) time.Time { return start.Add(time.Duration(index) * quietInterval) }
-	sendMails := func(submitter *submit.Submitter, count int) {
+	sendMails := func(submitter *submit.Submitter, firstIndex, count int) {
 		mails := make([]submit.Mail, count)
 		for index := range mails {
-			mails[index] = buildUniqueMail(message, recipient.Address)
+			mails[index] = buildUniqueMail(message, recipient.Address, firstIndex+index)
 		}
 		for attempt := 0; ctx.Err() == nil; attempt++ {
 			if results, _ := submitter.SubmitBatch(ctx, sender, mails); countAccepted(results) == count {
@@ -344,23 +355,28 @@ func (p *quietPath) startPair(ctx context.Context, r *saturationRun, accountInde
 				clients.Go(func() {
 					own := submit.New(r.newClient())
 					defer own.Close()
-					sendMails(own, 1)
+					sendMails(own, index, 1)
 				})
 				continue
 			}
 			// Like a device, it submits all that is due in one batch.
 			count = 1 + int(time.Since(getDueTime(index))/quietInterval)
-			sendMails(submitter, count)
+			sendMails(submitter, index, count)
 		}
 	})
 	clients.Go(func() {
-		var latencies []time.Duration
+		arrivals := map[int]time.Time{}
 		for lastUID := uint32(0); ctx.Err() == nil; sleepUntil(ctx, time.Now().Add(profile.RetryBackoff.Delay(0))) {
 			session, err := fetch.Dial(ctx, reader, recipient.Address, recipient.Password)
 			for err == nil {
 				if err = session.Fetch(ctx, lastUID, func(batch []fetch.Message) error {
 					for _, fetched := range batch {
-						latencies, lastUID = append(latencies, time.Since(getDueTime(len(latencies)))), fetched.UID
+						lastUID = fetched.UID
+						index, err := parseMailIndex(fetched.Raw)
+						if err != nil {
+							r.b.Errorf("message %d has no index: %v", fetched.UID, err)
+						}
+						arrivals[index] = cmp.Or(arrivals[index], time.Now())
 					}
 					return nil
 				}); err == nil {
@@ -371,11 +387,14 @@ func (p *quietPath) startPair(ctx context.Context, r *saturationRun, accountInde
 				session.Close()
 			}
 		}
-		for getDueTime(len(latencies)).Before(time.Now()) {
-			latencies = append(latencies, time.Since(getDueTime(len(latencies))))
-		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		p.latencies = append(p.latencies, latencies[1+p.measuredFrom.Sub(start)/quietInterval:]...)
+		for index := 0; getDueTime(index).Before(time.Now()); index++ {
+			if latency := cmp.Or(arrivals[index], time.Now()).Sub(getDueTime(index)); getDueTime(index).After(p.measuredFrom) {
+				p.latencies = append(p.latencies, latency)
+			} else if arrivals[index].IsZero() {
+				p.missingCount++
+			}
+		}
 	})
 }
