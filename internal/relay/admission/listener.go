@@ -39,6 +39,8 @@ type limitedListener struct {
 	refusalRate *ratelimit.Limiter[struct{}]
 }
 
+// Accept leaves each write and close to another goroutine. On a connection from a follower they take a pass of
+// the run queue, and at one refusal per pass all newcomers would wait for seconds behind those who are refused.
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for {
 		socket, err := l.Listener.Accept()
@@ -50,21 +52,22 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		evicted, reason := l.gate.connections.add(accepted, l.gate.limits.Load().ConnectionsPerClient)
 		if evicted != nil {
 			evictionCount.Add(1)
-			_ = evicted.Close() // Its reader meets any error.
+			evicted.isClosed.Store(true)
+			go evicted.Close()
 		}
 		if reason == "" {
 			return accepted, nil
 		}
 		l.gate.refusedConnections.Add(1)
 		if !l.refusalRate.Allow(struct{}{}, 1) {
-			l.dropConnection(socket)
+			go l.dropConnection(socket)
 			continue
 		}
 		select {
 		case l.refusals <- struct{}{}:
 			go l.refuseConnection(socket, reason)
 		default:
-			l.dropConnection(socket)
+			go l.dropConnection(socket)
 		}
 	}
 }
