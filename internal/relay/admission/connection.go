@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/budget"
@@ -30,8 +31,9 @@ type connection struct {
 	gate    *Gate
 	service network.Service
 	origin  origin
-	// group, the elements and the two flags are guarded by the mutex of the table.
+	// group, addedAt, the elements and the two flags are guarded by the mutex of the table.
 	group                                *connectionGroup
+	addedAt                              time.Time
 	element, idleElement, reserveElement *list.Element
 	// isBusy means that connectionTable.busyCount includes the connection.
 	isLoggedIn, isBusy bool
