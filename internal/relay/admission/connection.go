@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/budget"
@@ -31,9 +30,8 @@ type connection struct {
 	gate    *Gate
 	service network.Service
 	origin  origin
-	// group, addedAt, the elements and the two flags are guarded by the mutex of the table.
+	// group, the elements and the two flags are guarded by the mutex of the table.
 	group                                *connectionGroup
-	addedAt                              time.Time
 	element, idleElement, reserveElement *list.Element
 	// isBusy means that connectionTable.busyCount includes the connection.
 	isLoggedIn, isBusy bool

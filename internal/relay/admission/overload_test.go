@@ -173,8 +173,8 @@ func TestClientsAboveTheLimitTakeTurnsInTheReserve(t *testing.T) {
 			time.Sleep(time.Second)
 			reconnectAll()
 		}
-		if admittedCount < len(connections) {
-			t.Errorf("%d clients were admitted %d times within one interval, expected at least once each", len(connections), admittedCount)
+		if admittedCount != len(connections) {
+			t.Errorf("%d clients were admitted %d times within one interval, expected once each", len(connections), admittedCount)
 		}
 		if connect(len(connections)) == nil {
 			t.Error("a client that has had no turn was refused")

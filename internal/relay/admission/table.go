@@ -23,8 +23,6 @@ const (
 	maxUserConnections = 8
 	// reserveTurnInterval follows the end of a client's turn, and bounds the handshakes of those that retry.
 	reserveTurnInterval = 2 * time.Minute
-	// A turn that a crowd of newcomers has ended within minTurnDuration was of no use, and may be repeated.
-	minTurnDuration = time.Second
 )
 
 // connectionTable shares the limit on connections max-min fairly. When it is full,
@@ -49,9 +47,6 @@ type connectionTable struct {
 	reserve list.List
 	// reserveTurns has the sources whose connections were replaced in the reserve.
 	reserveTurns *ratelimit.Limiter[budget.Owner]
-	// shortTurns has those of them that may repeat their turn. The next can do so at nextRepeatAt.
-	shortTurns   *ratelimit.Limiter[budget.Owner]
-	nextRepeatAt time.Time
 	// busyCount counts the connections that have logged in and are not idle. Others are cheap to flood with.
 	busyCount int
 	// accountPeaks has the greatest numbers of established accounts that were connected at once.
@@ -80,7 +75,6 @@ func compareRanks(first, second groupRank) int {
 
 func (t *connectionTable) initialize(timeSource *clock.Clock, onOverload func()) {
 	t.onOverload, t.reserveTurns = onOverload, ratelimit.New[budget.Owner](timeSource, 1, reserveTurnInterval)
-	t.shortTurns = ratelimit.New[budget.Owner](timeSource, 1, reserveTurnInterval)
 	t.groups, t.clientCounts = map[budget.Owner]*connectionGroup{}, map[budget.Owner]int{}
 	for class := range t.ranked {
 		t.ranked[class] = btreemap.New[groupRank, *connectionGroup](groupTreeDegree, compareRanks)
@@ -148,7 +142,7 @@ func (t *connectionTable) add(added *connection, clientLimit int) (evicted *conn
 	if added.origin.isLimited && t.clientCounts[client] >= clientLimit {
 		return nil, fmt.Sprintf("your IP address is at its limit of %d connections; try again later", clientLimit)
 	}
-	mustWait := t.countConnections() >= t.getRegularLimit() && t.reserveTurns.GetDelay(added.origin.source, 1) > 0 && !t.repeatShortTurn(added.origin.source)
+	mustWait := t.countConnections() >= t.getRegularLimit() && t.reserveTurns.GetDelay(added.origin.source, 1) > 0
 	if t.countConnections() >= t.limit || mustWait {
 		if t.idle.Len() == 0 {
 			t.onOverload()
@@ -160,21 +154,9 @@ func (t *connectionTable) add(added *connection, clientLimit int) (evicted *conn
 	}
 	t.clientCounts[client]++
 	t.link(added, client)
-	added.reserveElement, added.addedAt = t.reserve.PushBack(added), time.Now()
+	added.reserveElement = t.reserve.PushBack(added)
 	t.trimReserve()
 	return evicted, ""
-}
-
-// repeatShortTurn reports whether source gets another turn now. Repeats take at most half of the
-// reserve per minTurnDuration, so that they cut neither each other's turns nor those of newcomers short.
-func (t *connectionTable) repeatShortTurn(source budget.Owner) bool {
-	now := time.Now()
-	if now.Before(t.nextRepeatAt) || t.shortTurns.GetDelay(source, 1) == 0 {
-		return false
-	}
-	t.shortTurns.Take(source, -1)
-	t.nextRepeatAt = now.Add(2 * minTurnDuration / time.Duration(max(t.limit-t.getRegularLimit(), 1)))
-	return true
 }
 
 // selectEvicted returns nil if client has to be refused. mustWait means that it has had its turn in the reserve.
@@ -202,9 +184,7 @@ func (t *connectionTable) selectEvicted(client budget.Owner, mustWait bool) *con
 			}
 		}
 	}
-	if t.reserveTurns.Allow(oldest.origin.source, 1); time.Since(oldest.addedAt) < minTurnDuration {
-		t.shortTurns.Allow(oldest.origin.source, 1)
-	}
+	t.reserveTurns.Allow(oldest.origin.source, 1)
 	return oldest
 }
 
