@@ -49,3 +49,24 @@ also leaves capacity unused at the end of a wave: the last 4% of `surge-overload
 
 Slow chat in `scenarios/cascade` remains untraced. A tenth of it, compressed to 12 minutes, had a p99 of 33 s on healthy paths, at a load of 90 to 280.
 It did not appear in virtual time, with two relays dying silently or refusing connections: 1,500 messages on healthy paths took at most 1.3 s.
+
+## Newcomers at the limit of connections
+
+The p99 of 3 s from a new connection was put down to a retry. A trace of the dials showed a queue instead. The goroutine that accepts a port's
+connections also wrote the refusals and closed the evicted ones. On a connection from a follower, each of those yields the processor to share a write, so the
+port refused about one connection per pass of the run queue. Clients who waited dialled the other nodes too, and the queue stood at up to 5 s.
+Other goroutines now write and close.
+
+The benchmark had a flaw too: it matched arrivals to messages by their order, so one missing message added a second to all later ones. These are five
+runs of each, three of them alternating, at a load of 70 to 340, timed both ways:
+
+| p99, s | By order | By message | Share of the peak |
+|---|---|---|---|
+| Before | 3.0, 3.1, 4.9, 5.1, 6.0 | 2.0, 2.0, 2.2, 4.7, 13.0 | 0.67 to 1.11 |
+| After | 1.2, 1.3, 1.5, 1.9, 2.1 | 0.15, 0.20, 0.29, 0.52, 14.2 | 0.79 to 1.06 |
+
+**Not solved:** in the first seconds, 1,320 newcomers pass through 60 slots of the reserve, and most are replaced before their handshake. That counts as their
+turn, so 4 to 9 of the 36 quiet messages of those seconds wait for 2 minutes. The run with 14.2 s probably met that after the warm-up. A default relay has a reserve of over 1,000.
+
+"Let a client repeat a turn in the reserve that was too short" gave such clients further turns, 30 a second. With it 3 to 10 of the 36 were still missing after 18 s,
+because they compete with 1,200 others. The next commit removed it.
