@@ -53,7 +53,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 		if evicted != nil {
 			evictionCount.Add(1)
 			evicted.isClosed.Store(true)
-			go evicted.Close()
+			go evicted.Close() //nolint:errcheck // Its reader meets any error.
 		}
 		if reason == "" {
 			return accepted, nil
