@@ -15,7 +15,7 @@ with the user's own. At 7266670 an operator had to list them by hand.
 | Relays pass on a public list | Chosen. `relay init` asks for one known relay. |
 
 A relay lists another only after it has asked that relay itself, and drops one that is closing. Each answer
-was a random sample, [until the accounts of a relay shared theirs](shared-record-relays.md). The user's own relays fill the remaining positions.
+is a random sample, [except at a sign-up](shared-record-relays.md). The user's own relays fill the remaining positions.
 
 ## Quotas
 

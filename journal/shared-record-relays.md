@@ -36,9 +36,23 @@ It hashes the registered domain, or subdomains would give free attempts.
 | Polls in the release | 7,767 | 3,074 |
 
 **The simulator's population changed with the product,** because it models the accounts that the product has created. With up to 13 relays it draws the same relays as before.
-Accounts of earlier releases keep their random record relays, and gain nothing.
+**That is the best case:** every mover signed up on the closing relay, with this release, while the list did not change. Accounts of earlier releases and users who have moved in keep other record relays, and gain nothing.
 
 ## Costs
 
-A record relay keeps up to about 50,000 accounts of one other relay, where it had about 3,500 of the largest. That is an estimated 350 MB once all have moved.
-It also sees more of the lookups of one relay's users, which are mixed with more others.
+These are by arithmetic, for 300 relays and the 350,000 accounts of the closing one.
+
+| | Random | Shared |
+|---|---|---|
+| Its accounts on one record relay | 3,500 | Up to 50,000, or about 350 MB once all have moved |
+| Releases that two dead record relays delay by 6 minutes | 23, for any two | 9,100 for two of the twelve, and none for most pairs |
+| Users who cannot be found after their relay and three record relays have died | 0.08 | 900 for three of the twelve, and none for most triples |
+| Share of one user's lookups there that a record relay sees | 1% | Up to 25%, among more lookups of others |
+
+Anyone who can sign up learns which twelve to attack, and the record relays in a certificate show where its owner signed up.
+
+## What a review changed
+
+- The first version (8c47f8fc) put the twelve into `/info` too. An account that replaces a record relay asks there, and would have had no other candidate once their quotas were full.
+- A subscription took 128 bytes, and a record relay kept at most 262,144. After the sudden death of the largest relay, each of its record relays would get an estimated 1.5 million, and answer most lookups with a read.
+  The subscribers of a key now share one entry and take 12 bytes each, so that case needs 24 MB of 32.

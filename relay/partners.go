@@ -40,7 +40,7 @@ func (s *Server) buildPartnerMonitor(ctx context.Context, set *services) (err er
 		},
 		// The directory stops suggesting the known relays while this one is cut off.
 		ListReferences: func() []string {
-			return slices.Concat(set.records.GetDirectory().Suggest(0), known[:min(len(known), records.SuggestionCount)])
+			return slices.Concat(set.records.GetDirectory().Suggest(), known[:min(len(known), records.SuggestionCount)])
 		},
 	})
 	set.peers.Handle(peer.KindPartner, set.partners.ServePeer)

@@ -72,7 +72,7 @@ func (s *Server) continueAbove(ctx context.Context, outdated *witness.OutdatedEr
 func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 	publisher := witness.Publisher{
 		Options: s.buildWitnessOptions(), UIDSkip: set.mailboxes.GetUIDSkip(), OverwritesRecords: s.ignoresWitnesses,
-		Exchange: set.records.ExchangeBatch, SuggestRelays: func() []string { return set.records.GetDirectory().Suggest(0) },
+		Exchange: set.records.ExchangeBatch, SuggestRelays: set.records.GetDirectory().Suggest,
 	}
 	runCopies := s.newCopiesTask(set)
 	return func(ctx context.Context) (err error) {

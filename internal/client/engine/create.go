@@ -80,13 +80,18 @@ func Create(ctx context.Context, directory, relay string, options types.Options)
 
 // saveFirstAddresses stores the account, whose relay list has the order of signUps and the version created.
 func (c *Client) saveFirstAddresses(tx *store.Tx, signUps []signUp, created time.Time) error {
+	const minSuggestionCount = 12
 	var mailboxes []store.Mailbox
 	var flagged []address.Address
 	candidates := c.Records.NewCandidates()
 	for _, added := range signUps {
 		login := added.info.Login
 		mailboxes = append(mailboxes, store.Mailbox{Address: login.Address, Password: login.Password})
-		if candidates.Suggested = append(candidates.Suggested, added.info.RecordRelays...); !added.isStock {
+		// The accounts of one relay share record relays, so a second relay adds its suggestions only to a short list.
+		if len(candidates.Suggested) < minSuggestionCount {
+			candidates.Suggested = append(candidates.Suggested, added.info.RecordRelays...)
+		}
+		if !added.isStock {
 			candidates.Own = append(candidates.Own, login.Address.Domain())
 		}
 		if added.info.AnswersQueries {

@@ -20,16 +20,19 @@ const (
 )
 
 func (h *Handler) getInfo(request *http.Request, _ address.Address) (any, error) {
-	return h.buildInfo(request)
+	info, _, err := h.buildInfo(request)
+	info.RecordRelays = h.options.RecordRelays.Suggest()
+	return info, err
 }
 
-func (h *Handler) buildInfo(request *http.Request) (api.Info, error) {
+// buildInfo leaves out the record relays.
+func (h *Handler) buildInfo(request *http.Request) (_ api.Info, accountCount uint64, _ error) {
 	capacity, err := h.options.Gate.GetCapacity(request.Context())
 	return api.Info{
-		Domain: h.options.Accounts.Domain(), Time: h.options.Clock.Now().UTC(), Limits: h.options.Limits, RecordRelays: h.options.RecordRelays(capacity.ActiveAccounts),
+		Domain: h.options.Accounts.Domain(), Time: h.options.Clock.Now().UTC(), Limits: h.options.Limits,
 		Shutdown: capacity.Shutdown.Notice, FreeAccounts: capacity.FreeAccounts, Incarnation: h.options.Mailboxes.GetIncarnation(),
 		AnswersQueries: true, PartnerRelays: h.options.PartnerRelays,
-	}, err
+	}, capacity.ActiveAccounts, err
 }
 
 // putAccount authenticates by itself, so that one transaction creates an account and links its devices.
@@ -66,8 +69,8 @@ func (h *Handler) putAccount(request *http.Request, _ address.Address) (any, err
 	if err != nil {
 		return nil, err
 	}
-	info, err := h.buildInfo(request)
-	info.IsMailboxFull, info.Login = status.IsFull, issued
+	info, accountCount, err := h.buildInfo(request)
+	info.IsMailboxFull, info.Login, info.RecordRelays = status.IsFull, issued, h.options.RecordRelays.SuggestForSignUp(accountCount)
 	return info, err
 }
 

@@ -51,12 +51,18 @@ type Options struct {
 	Logger    *slog.Logger
 	// Limits, RecordRelays and PartnerRelays are reported to clients.
 	Limits        api.Limits
-	RecordRelays  func(accountCount uint64) []string
+	RecordRelays  RecordRelayDirectory
 	PartnerRelays []string
 	// IssueMovedAccount is [movelink.Service.IssueAccount].
 	IssueMovedAccount func(ctx context.Context, seed, token string) (_ account.Account, password string, _ error)
 	// Routes are served beside those of the account and its devices.
 	Routes []Route
+}
+
+// RecordRelayDirectory is the part of records.Directory that suggests relays.
+type RecordRelayDirectory interface {
+	Suggest() []string
+	SuggestForSignUp(accountCount uint64) []string
 }
 
 // Handler is the http.Handler of every path below api.PathPrefix.

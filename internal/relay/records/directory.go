@@ -120,12 +120,31 @@ func (d *Directory) computeRank(domain string) uint64 {
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }
 
-// Suggest returns at most SuggestionCount relays for a relay that has accountCount accounts. They stay the
-// same for AccountsPerSuggestion accounts, whose records then share requests and commits when they move.
-func (d *Directory) Suggest(accountCount uint64) []string {
+// Suggest returns at most SuggestionCount relays at random.
+func (d *Directory) Suggest() []string {
+	listed := d.getListed()
+	if len(listed) <= SuggestionCount {
+		return listed
+	}
+	sample := make([]string, 0, SuggestionCount)
+	for len(sample) < SuggestionCount {
+		if domain := listed[rand.IntN(len(listed))]; !slices.Contains(sample, domain) {
+			sample = append(sample, domain)
+		}
+	}
+	return sample
+}
+
+func (d *Directory) getListed() []string {
 	d.mutex.Lock()
-	listed := d.listed
-	d.mutex.Unlock()
+	defer d.mutex.Unlock()
+	return d.listed
+}
+
+// SuggestForSignUp returns at most SuggestionCount relays when the relay has accountCount accounts. They stay
+// the same for AccountsPerSuggestion accounts, whose records then share requests and commits when they move.
+func (d *Directory) SuggestForSignUp(accountCount uint64) []string {
+	listed := d.getListed()
 	if len(listed) <= SuggestionCount {
 		return listed
 	}

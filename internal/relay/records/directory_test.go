@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
@@ -65,23 +68,43 @@ func TestOneKnownRelayLeadsToTheWholeListWithoutClosingOnes(t *testing.T) {
 	})
 }
 
-func TestAccountsOfOneRelayGetTheSameSuggestionsAndOtherRelaysDifferentOnes(t *testing.T) {
+func TestSuggestionsSpreadOverTheWholeList(t *testing.T) {
+	t.Parallel()
+	var known []string
+	for letter := 'a'; letter <= 'z'; letter++ {
+		known = append(known, string(letter)+".test")
+	}
+	relays := relaytest.Start(t, 1, relaytest.Options{Configure: func(config *relay.Config) { config.Records.SuggestedRelays = known }})
+	seen := map[string]bool{}
+	for range 100 {
+		sample := listSuggestions(t, relays, 0)
+		if len(slices.Compact(sample)) != records.SuggestionCount {
+			t.Fatalf("the sample is %q, expected %d different relays", sample, records.SuggestionCount)
+		}
+		for _, domain := range sample {
+			seen[domain] = true
+		}
+	}
+	if len(seen) != len(known) {
+		t.Errorf("100 samples name %d relays, expected all %d", len(seen), len(known))
+	}
+}
+
+func TestSignUpsOnOneRelayGetTheSameSuggestionsAndOnAnotherDifferentOnes(t *testing.T) {
 	t.Parallel()
 	var known []string
 	for index := range 100 {
 		known = append(known, fmt.Sprintf("other%d.test", index))
 	}
 	relays := relaytest.Start(t, 2, relaytest.Options{Configure: func(config *relay.Config) { config.Records.SuggestedRelays = known }})
-	first := listSuggestions(t, relays, 0)
-	if len(slices.Compact(slices.Clone(first))) != records.SuggestionCount {
-		t.Fatalf("the suggestions are %q, expected %d different relays", first, records.SuggestionCount)
+	signUp := func(index int) []string {
+		info, err := relays.API().CreateAccount(t.Context(), profile.GenerateCredentials(relays.Domain(index)))
+		require.NoError(t, err)
+		return slices.Compact(slices.Sorted(slices.Values(info.RecordRelays)))
 	}
-	relays.CreateAccount(0)
+	first := signUp(0)
+	require.Len(t, first, records.SuggestionCount)
 	relays.Restart(0)
-	if actual := listSuggestions(t, relays, 0); !slices.Equal(actual, first) {
-		t.Errorf("after a sign-up and a restart the suggestions are %q, expected %q", actual, first)
-	}
-	if slices.Equal(listSuggestions(t, relays, 1), first) {
-		t.Errorf("both relays suggest %q, expected different relays", first)
-	}
+	require.Equal(t, first, signUp(0))
+	require.NotEqual(t, first, signUp(1))
 }

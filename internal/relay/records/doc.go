@@ -78,15 +78,17 @@
 //
 // # The public list
 //
-// record_relays in /info has twelve relays that keep records, have recently answered, and
-// announce no shutdown. Every 6 hours a relay checks the /info of those that it knows, and
-// learns more from it. It sends each an exchange with greeting set, to be listed in turn, and
-// forgets one after a week of silence. Traffic never adds a relay, because that would show whom
-// users talk to.
+// record_relays in /info is a random sample of twelve relays that keep records, have recently
+// answered, and announce no shutdown. Every 6 hours a relay checks the /info of those that it
+// knows, and learns more from their samples. It sends each an exchange with greeting set, to be
+// listed in turn, and forgets one after a week of silence. Traffic never adds a relay, because
+// that would show whom users talk to.
 //
-// Each relay orders the list by a hash of the registered domain under its own secret. It suggests
-// the first twelve, and the next twelve after each 200,000 accounts. The users of one relay move at
-// the same time when it closes, and their operations then share requests, commits and polls.
+// The reply to a sign-up has no random sample. Each relay orders the list by a hash of the
+// registered domain under its own secret, and suggests the first twelve, and the next twelve after
+// each 200,000 accounts. The users of one relay move at the same time when it closes, and their
+// operations then share requests, commits and polls. If two of the twelve are down, 4.5% of these
+// accounts have no lease.
 //
 // The list has at most 4,096 relays, four per registered domain. Anyone with many domains can
 // enter it often, and two of an account's three record relays can delay its release.

@@ -3,6 +3,7 @@ package records
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -231,8 +232,39 @@ func TestOneOperatorLeavesSubscriptionsForAnother(t *testing.T) {
 		}
 	}
 	table.answerPoll("second.example", changePoll{}, time.Now())
-	if expected := (8<<10 - subscriberBytes) / subscriptionBytes; count != expected || !table.subscribe("second.example", record.Key{}) {
+	if expected := (8<<10 - subscriberBytes) / (topicBytes + subscriptionBytes); count != expected || !table.subscribe("second.example", record.Key{}) {
 		t.Errorf("the first operator has %d subscriptions, expected %d and one for the second", count, expected)
+	}
+}
+
+func TestManyRelaysShareTheMemoryOfOneKey(t *testing.T) {
+	const relayCount, keyCount, limitBytes = 300, 200, 2 << 20
+	table, now, cursors := newSubscriptions(limitBytes), time.Now(), map[string]uint64{}
+	for index := range relayCount {
+		sender := fmt.Sprintf("relay%d.test", index)
+		cursors[sender] = table.answerPoll(sender, changePoll{}, now).cursor
+		for key := range byte(keyCount) {
+			if !table.subscribe(sender, record.Key{key}) {
+				t.Fatalf("subscription %d of %s is refused", key, sender)
+			}
+		}
+	}
+	// The reset of one relay is too small for a sweep, and its former subscriptions must have no effect.
+	cursors["relay0.test"] = table.answerPoll("relay0.test", changePoll{}, now).cursor
+	table.recordWrite(record.Key{7})
+	for sender, cursor := range cursors {
+		expected := []record.Key{{7}}
+		if sender == "relay0.test" {
+			expected = nil
+		}
+		if response := table.answerPoll(sender, changePoll{cursor: cursor}, now); response.isReset || !slices.Equal(response.keys, expected) {
+			t.Fatalf("the poll of %s has returned %+v, expected the keys %v", sender, response, expected)
+		}
+	}
+	table.recordWrite(record.Key{8})
+	table.answerPoll("other.test", changePoll{}, now.Add(subscriberTimeout))
+	if len(table.byKey) != 0 || table.freeBytes != limitBytes-subscriberBytes {
+		t.Errorf("after the timeout %d keys remain and %d bytes are free, expected 0 and %d", len(table.byKey), table.freeBytes, limitBytes-subscriberBytes)
 	}
 }
 

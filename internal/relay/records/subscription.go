@@ -19,8 +19,10 @@ import (
 const (
 	// subscriberTimeout is how long a relay keeps its subscriptions without a poll.
 	subscriberTimeout = time.Hour
-	// subscriptionBytes and subscriberBytes estimate their memory.
-	subscriptionBytes, subscriberBytes = 128, 1024
+	// These estimate memory. When a large relay dies, every other subscribes to most of its accounts, so a subscription is only a pointer.
+	topicBytes, subscriptionBytes, subscriberBytes = 128, 12, 1024
+	// The subscriptions of removed subscribers are collected once they are one in sweepRatio, since that visits all topics.
+	sweepRatio = 8
 	// maxPollKeys limits the keys of a poll and of its response, so that both share a link.
 	maxPollKeys = 1900
 )
@@ -64,26 +66,38 @@ func decodePoll(body []byte) (changePoll, error) {
 type subscriptions struct {
 	mutex    sync.Mutex
 	bySender map[string]*subscriber
-	byKey    map[record.Key][]*subscriber
+	byKey    map[record.Key]*topic
 	// operatorBytes has the memory of each registered domain, which may use as much as remains of freeBytes.
 	operatorBytes map[string]int64
 	freeBytes     int64
 	sweptAt       time.Time
+	// count is the number of subscriptions, and removedCount of those whose subscriber is removed.
+	count, removedCount int
+}
+
+// topic is the next write of a key.
+type topic struct {
+	key record.Key
+	// payer is the operator of the first subscriber.
+	payer       string
+	subscribers []*subscriber
+	// count includes the subscriptions that the write has moved to subscriber.written.
+	count int
 }
 
 type subscriber struct {
 	operator string
 	cursor   uint64
 	polledAt time.Time
-	keys     map[record.Key]struct{}
-	// written has the keys for the next response. They are still charged.
-	written []record.Key
+	// count is the number of its subscriptions, including written.
+	count     int
+	isRemoved bool
+	// written has the topics for the next response.
+	written []*topic
 }
 
 func newSubscriptions(limitBytes int64) *subscriptions {
-	return &subscriptions{
-		bySender: map[string]*subscriber{}, byKey: map[record.Key][]*subscriber{}, operatorBytes: map[string]int64{}, freeBytes: limitBytes,
-	}
+	return &subscriptions{bySender: map[string]*subscriber{}, byKey: map[record.Key]*topic{}, operatorBytes: map[string]int64{}, freeBytes: limitBytes}
 }
 
 // charge reports whether operator may use byteCount more. A negative byteCount is a refund.
@@ -102,38 +116,82 @@ func (s *subscriptions) charge(operator string, byteCount int64) bool {
 func (s *subscriptions) subscribe(sender string, key record.Key) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	current := s.bySender[sender]
-	if current == nil {
+	current, target := s.bySender[sender], s.byKey[key]
+	switch {
+	case current == nil:
 		return false
-	}
-	if _, isSubscribed := current.keys[key]; isSubscribed {
+	case target == nil && s.charge(current.operator, topicBytes+subscriptionBytes):
+		target = &topic{key: key, payer: current.operator}
+		s.byKey[key] = target
+	case target != nil && slices.Contains(target.subscribers, current):
 		return true
-	}
-	if !s.charge(current.operator, subscriptionBytes) {
+	case target == nil || !s.charge(current.operator, subscriptionBytes):
 		return false
 	}
-	current.keys[key], s.byKey[key] = struct{}{}, append(s.byKey[key], current)
+	target.subscribers = append(target.subscribers, current)
+	target.count, current.count, s.count = target.count+1, current.count+1, s.count+1
 	return true
 }
 
-func (s *subscriptions) unsubscribe(current *subscriber, key record.Key) {
-	if _, isSubscribed := current.keys[key]; !isSubscribed {
-		return
+// releaseSubscription refunds a subscription that the caller takes out of its list.
+func (s *subscriptions) releaseSubscription(current *subscriber, target *topic) {
+	target.count, current.count, s.count = target.count-1, current.count-1, s.count-1
+	if s.charge(current.operator, -subscriptionBytes); current.isRemoved {
+		if s.removedCount--; current.count == 0 {
+			s.charge(current.operator, -subscriberBytes)
+		}
 	}
-	delete(current.keys, key)
-	s.charge(current.operator, -subscriptionBytes)
-	if s.byKey[key] = slices.DeleteFunc(s.byKey[key], func(other *subscriber) bool { return other == current }); len(s.byKey[key]) == 0 {
-		delete(s.byKey, key)
+	if target.count == 0 {
+		if s.charge(target.payer, -topicBytes); s.byKey[target.key] == target {
+			delete(s.byKey, target.key)
+		}
 	}
 }
 
-func (s *subscriptions) removeSubscriber(sender string) {
-	if current := s.bySender[sender]; current != nil {
-		for key := range current.keys {
-			s.unsubscribe(current, key)
+// unsubscribe ends the subscriptions to target whose subscriber is selected.
+func (s *subscriptions) unsubscribe(target *topic, isSelected func(*subscriber) bool) {
+	target.subscribers = slices.DeleteFunc(target.subscribers, func(current *subscriber) bool {
+		if !isSelected(current) {
+			return false
 		}
-		s.charge(current.operator, -subscriberBytes-int64(len(current.written))*subscriptionBytes)
-		delete(s.bySender, sender)
+		s.releaseSubscription(current, target)
+		return true
+	})
+	if len(target.subscribers) < cap(target.subscribers)/4 {
+		target.subscribers = slices.Clone(target.subscribers)
+	}
+}
+
+// takeWritten ends the first count subscriptions of current.written, and returns their keys.
+func (s *subscriptions) takeWritten(current *subscriber, count int) (keys []record.Key) {
+	for _, target := range current.written[:count] {
+		keys = append(keys, target.key)
+		s.releaseSubscription(current, target)
+	}
+	current.written = slices.Clone(current.written[count:])
+	return keys
+}
+
+func (s *subscriptions) removeSubscriber(sender string) {
+	current := s.bySender[sender]
+	if current == nil {
+		return
+	}
+	s.takeWritten(current, len(current.written))
+	delete(s.bySender, sender)
+	if current.isRemoved, s.removedCount = true, s.removedCount+current.count; current.count == 0 {
+		s.charge(current.operator, -subscriberBytes)
+	} else if s.removedCount*sweepRatio >= s.count {
+		s.collectRemoved()
+	}
+}
+
+func (s *subscriptions) collectRemoved() {
+	for _, target := range s.byKey {
+		if s.removedCount == 0 {
+			return
+		}
+		s.unsubscribe(target, func(other *subscriber) bool { return other.isRemoved })
 	}
 }
 
@@ -141,10 +199,18 @@ func (s *subscriptions) removeSubscriber(sender string) {
 func (s *subscriptions) recordWrite(key record.Key) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, current := range s.byKey[key] {
-		delete(current.keys, key)
-		current.written = append(current.written, key)
+	target := s.byKey[key]
+	if target == nil {
+		return
 	}
+	for _, current := range target.subscribers {
+		if current.isRemoved {
+			s.releaseSubscription(current, target)
+		} else {
+			current.written = append(current.written, target)
+		}
+	}
+	target.subscribers = nil
 	delete(s.byKey, key)
 }
 
@@ -158,23 +224,24 @@ func (s *subscriptions) answerPoll(sender string, request changePoll, now time.T
 				s.removeSubscriber(name)
 			}
 		}
+		s.collectRemoved()
 	}
 	current := s.bySender[sender]
 	if response.isReset = current == nil || current.cursor != request.cursor; response.isReset {
 		s.removeSubscriber(sender)
-		if current = (&subscriber{operator: address.GetRegisteredDomain(sender), keys: map[record.Key]struct{}{}}); !s.charge(current.operator, subscriberBytes) {
+		if current = (&subscriber{operator: address.GetRegisteredDomain(sender)}); !s.charge(current.operator, subscriberBytes) {
 			return response
 		}
 		s.bySender[sender] = current
 	}
 	for _, key := range request.keys {
-		s.unsubscribe(current, key)
+		if target := s.byKey[key]; target != nil {
+			s.unsubscribe(target, func(other *subscriber) bool { return other == current })
+		}
 	}
-	count := min(len(current.written), maxPollKeys)
-	response.keys, current.written = current.written[:count], slices.Clone(current.written[count:])
-	s.charge(current.operator, -int64(count)*subscriptionBytes)
+	response.keys = s.takeWritten(current, min(len(current.written), maxPollKeys))
 	// A poll without an effect keeps the cursor, so that the loss of its response ends nothing.
-	if response.isReset || len(request.keys)+count > 0 {
+	if response.isReset || len(request.keys)+len(response.keys) > 0 {
 		current.cursor = rand.Uint64() | 1
 	}
 	response.cursor, current.polledAt = current.cursor, now

@@ -17,7 +17,7 @@ func TestGrowingRelaySpreadsItsAccountsOverTheWholeList(t *testing.T) {
 		AccountsPerSuggestion:     directory.listed[SuggestionCount : 2*SuggestionCount],
 		2 * AccountsPerSuggestion: slices.Concat(directory.listed[2*SuggestionCount:], directory.listed[:SuggestionCount-1]),
 	} {
-		if actual := directory.Suggest(accountCount); !slices.Equal(actual, expected) {
+		if actual := directory.SuggestForSignUp(accountCount); !slices.Equal(actual, expected) {
 			t.Errorf("with %d accounts the suggestions are %q, expected %q", accountCount, actual, expected)
 		}
 	}

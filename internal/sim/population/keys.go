@@ -42,7 +42,7 @@ func (p *Population) ListRecordRelays(user int) []string {
 	return domains
 }
 
-// listSuggestedRelays models what [records.Directory.Suggest] has returned at the user's first sign-up.
+// listSuggestedRelays models what [records.Directory.SuggestForSignUp] has returned at the user's first sign-up.
 func (p *Population) listSuggestedRelays(user int) (suggested []int) {
 	own := p.findAddressRelay(user, 0)
 	earlierAccountCount := (user+p.addressShifts[0])%p.GetUserCount() - p.relayBounds[own-1]
