@@ -52,6 +52,9 @@ type RecordOperation struct {
 	IfPreviousWritten bool `json:"if_previous_written,omitempty"`
 	// KnownSequence lets a read omit a record whose sequence number is not greater.
 	KnownSequence uint64 `json:"known_sequence,omitempty"`
+	// IgnoresUnchanged lets a read with KnownSequence give the same result for an equal record as for none,
+	// which needs no verification. No device can set it.
+	IgnoresUnchanged bool `json:"-"`
 	// MustNotGrow and IsFromNewAccount are set by the relay that vouches for a write.
 	// The first admits it only if it replaces a record that is at least as large.
 	MustNotGrow      bool `json:"must_not_grow,omitempty"`

@@ -159,7 +159,7 @@ func (r *round) planFastRound(now time.Time) ([]api.RecordOperation, error) {
 	// A newer version that hides the list may have kept only the third record relay.
 	for _, domain := range u.recordRelays {
 		if r.isClaiming && len(operations) > 0 && (slices.Contains(state.quorum, domain) || r.isOpen(domain)) {
-			operations = append(operations, api.RecordOperation{Relay: domain, Key: u.releaseKey, KnownSequence: u.sealedRelease.Sequence})
+			operations = append(operations, api.RecordOperation{Relay: domain, Key: u.releaseKey, KnownSequence: u.sealedRelease.Sequence, IgnoresUnchanged: true})
 		}
 	}
 	return operations, err
@@ -207,7 +207,7 @@ func (r *round) planRead(needsPublication, needsRead bool) (operations []api.Rec
 	case needsRead:
 		operations = r.appendOperations(nil, r.upload.releaseKey, nil)
 		for index := range operations {
-			operations[index].KnownSequence = r.upload.sealedRelease.Sequence
+			operations[index].KnownSequence, operations[index].IgnoresUnchanged = r.upload.sealedRelease.Sequence, true
 		}
 	}
 	if needsRead {

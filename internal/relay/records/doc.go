@@ -46,7 +46,7 @@
 //
 // An operation is flags, key, record, if_sequence and known_sequence. Its flags are 1 record, 2
 // if_sequence, 4 must_not_grow, 8 new_account, 16 if_previous_written, 32 known_sequence, 64
-// verified and 128 watch. A result is flags, replaced_bytes, record, error code and message.
+// verified and 128 watch. In a read, 64 lets the store omit "unchanged". A result is flags, replaced_bytes, record, error code and message.
 // Its flags are 1 record, 16 error, 64 unchanged and 128 is_watched.
 //
 // # Lookups

@@ -161,7 +161,7 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 			stored, err := loadRow(reader, operation.Key)
 			if err == nil && operation.Write != nil {
 				results[index], err = s.writeRecord(tx, voucher, operation, stored, isVerified[index])
-			} else {
+			} else if stored.Sequence > operation.KnownSequence || stored.Sequence == operation.KnownSequence && !operation.IgnoresUnchanged {
 				stored = s.dropForgery(operation.Key, stored)
 				isWatched := results[index].IsWatched
 				results[index] = buildReadResult(stored.Sequence, stored.getRecord(), operation.KnownSequence)

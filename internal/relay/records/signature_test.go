@@ -5,6 +5,8 @@ import (
 	"math"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/relay/peer"
@@ -59,6 +61,21 @@ func TestForgeryOfADishonestVoucherDecidesNoAnswer(t *testing.T) {
 			f.requireResult(read, "", 5)
 		}
 	}
+}
+
+func TestReadThatIgnoresUnchangedReturnsOnlyANewerRecord(t *testing.T) {
+	f := newFixture(t, relaytest.Options{})
+	f.requireResult(f.buildWrite(recordRelay, 5, nil), "", 0)
+	var reads []api.RecordOperation
+	for _, knownSequence := range []uint64{4, 5, 6} {
+		reads = append(reads, api.RecordOperation{Key: f.signer.Key(), KnownSequence: knownSequence, IgnoresUnchanged: true})
+	}
+	response, err := f.NewPeer(0, ownRelay).Call(t.Context(), recordRelay, peer.KindRecords, records.EncodeOperations(reads))
+	require.NoError(t, err)
+	results, err := records.DecodeResults(response.Body)
+	require.NoError(t, err)
+	require.EqualValues(t, 5, results[0].Record.Sequence)
+	require.Equal(t, []api.RecordResult{{}, {}}, results[1:])
 }
 
 func TestFirstRecordThatOnlyItsVoucherHasVerifiedSurvivesARestart(t *testing.T) {

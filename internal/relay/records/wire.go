@@ -66,7 +66,7 @@ func encodeOperations(operations []api.RecordOperation) []byte {
 		encoder.PutUint(selectFlag(operation.Write != nil, flagRecord) | selectFlag(operation.IfSequence != nil, flagIfSequence) |
 			selectFlag(operation.MustNotGrow, flagMustNotGrow) | selectFlag(operation.IsFromNewAccount, flagNewAccount) |
 			selectFlag(operation.KnownSequence != 0, flagKnownSequence) | selectFlag(operation.Watch, flagWatch) |
-			selectFlag(operation.IfPreviousWritten, flagIfPrevious) | selectFlag(operation.IsVerified, flagVerified))
+			selectFlag(operation.IfPreviousWritten, flagIfPrevious) | selectFlag(operation.IsVerified || operation.IgnoresUnchanged, flagVerified))
 		putRecord(encoder.PutBytes(operation.Key[:]), operation.Write)
 		if operation.IfSequence != nil {
 			encoder.PutUint(*operation.IfSequence)
@@ -93,7 +93,8 @@ func decodeOperations(body []byte, relay string) ([]api.RecordOperation, error) 
 		operations[index] = api.RecordOperation{
 			Relay: relay, Key: record.Key(key), Write: readRecord(decoder, flags),
 			MustNotGrow: flags&flagMustNotGrow != 0, IsFromNewAccount: flags&flagNewAccount != 0, Watch: flags&flagWatch != 0,
-			IfPreviousWritten: flags&flagIfPrevious != 0, IsVerified: flags&flagVerified != 0,
+			IfPreviousWritten: flags&flagIfPrevious != 0, IsVerified: flags&flagVerified != 0 && flags&flagRecord != 0,
+			IgnoresUnchanged: flags&flagVerified != 0 && flags&flagRecord == 0,
 		}
 		if flags&flagIfSequence != 0 {
 			operations[index].IfSequence = new(decoder.ReadUint())
