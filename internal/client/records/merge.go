@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/record"
 )
 
 // maxMergeRounds suffices to read, to follow a move to its new relay, and to write back.
@@ -106,7 +107,13 @@ func (p *RecordProxy) BuildPostponedWrite(a *announce.Account, host string) (*ap
 		return nil, announce.CopyResult{}, nil
 	}
 	keys := p.client.deriveAccountRecord()
-	sealed, err := keys.seal(a.State, p.client.selectSequence(known.Sequence))
+	var sealed record.Record
+	var err error
+	if last := p.lastWrite.Load(); last != nil && last.state.Digest() == a.State.Digest() && last.operation.Write.Sequence > known.Sequence {
+		sealed = *last.operation.Write // The relay that has carried it need not verify it again.
+	} else {
+		sealed, err = keys.seal(a.State, p.client.selectSequence(known.Sequence))
+	}
 	return &api.RecordOperation{Relay: host, Key: keys.signer.Key(), Write: &sealed, IfSequence: &known.Sequence},
 		announce.CopyResult{Host: host, State: a.State.Clone(), Sequence: sealed.Sequence}, err
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -51,12 +52,19 @@ type RecordProxy struct {
 	attached attachedWrites
 	// postponedHost is set by PostponeCopy.
 	postponedHost string
+	// lastWrite is the latest write of the account state that a host has confirmed, or nil.
+	lastWrite atomic.Pointer[confirmedWrite]
 	// hasSignedUp and signUpLatency are set by NoteSignUp.
 	hasSignedUp   bool
 	signUpLatency time.Duration
 	// isFallback selects the fallback record instead of the account record. That is never read
 	// directly, which would show the device's IP address to a contact's relay.
 	isFallback bool
+}
+
+type confirmedWrite struct {
+	operation api.RecordOperation
+	state     *account.State
 }
 
 // NoteSignUp tells the proxy that the first relay has just created the address, in latency of

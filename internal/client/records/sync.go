@@ -245,6 +245,7 @@ func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, host
 				outcome.Err = fmt.Errorf("relay %s: %w", operation.Relay, result.Error)
 			case result.Error == nil && operation.Write != nil:
 				outcome.State, outcome.Sequence = written, operation.Write.Sequence
+				s.proxy.lastWrite.Store(&confirmedWrite{operation, written})
 			case result.Unchanged && operation.KnownSequence != 0:
 				outcome.State, outcome.Sequence = written, operation.KnownSequence
 			default:

@@ -127,6 +127,11 @@ func (r Record) Open(key Key, encryptionKey [32]byte) ([]byte, error) {
 	if err := r.Verify(key); err != nil {
 		return nil, err
 	}
+	return r.OpenVerified(key, encryptionKey)
+}
+
+// OpenVerified is Open for a record that has passed [Record.Verify].
+func (r Record) OpenVerified(key Key, encryptionKey [32]byte) ([]byte, error) {
 	if len(r.Ciphertext) < headerSize || r.Ciphertext[0] != formatVersion {
 		return nil, fmt.Errorf("record ciphertext does not have format version %d", formatVersion)
 	}

@@ -58,7 +58,15 @@ func (r Release) Seal(signer record.Signer, encryptionKey [32]byte) (record.Reco
 
 // OpenRelease verifies and decrypts a release record.
 func OpenRelease(sealed record.Record, key record.Key, encryptionKey [32]byte) (Release, error) {
-	parsed, err := openContent(sealed, key, encryptionKey, len(record.Key{}))
+	if err := sealed.Verify(key); err != nil {
+		return Release{}, fmt.Errorf("release record: %w", err)
+	}
+	return OpenVerifiedRelease(sealed, key, encryptionKey)
+}
+
+// OpenVerifiedRelease is OpenRelease for a record that has passed [record.Record.Verify].
+func OpenVerifiedRelease(sealed record.Record, key record.Key, encryptionKey [32]byte) (Release, error) {
+	parsed, err := openContent(sealed.OpenVerified, key, encryptionKey, len(record.Key{}))
 	if err != nil {
 		return Release{}, fmt.Errorf("release record: %w", err)
 	}
@@ -89,7 +97,7 @@ func (p Progress) Seal(signer record.Signer, encryptionKey [32]byte, sequence ui
 
 // OpenProgress verifies and decrypts a progress record.
 func OpenProgress(sealed record.Record, key record.Key, encryptionKey [32]byte) (Progress, error) {
-	parsed, err := openContent(sealed, key, encryptionKey, 8)
+	parsed, err := openContent(sealed.Open, key, encryptionKey, 8)
 	if err != nil {
 		return Progress{}, fmt.Errorf("progress record: %w", err)
 	}
@@ -117,8 +125,8 @@ type parsedContent struct {
 	extension []byte
 }
 
-func openContent(sealed record.Record, key record.Key, encryptionKey [32]byte, fieldSize int) (parsedContent, error) {
-	content, err := sealed.Open(key, encryptionKey)
+func openContent(open func(record.Key, [32]byte) ([]byte, error), key record.Key, encryptionKey [32]byte, fieldSize int) (parsedContent, error) {
+	content, err := open(key, encryptionKey)
 	if err != nil {
 		return parsedContent{}, err
 	}

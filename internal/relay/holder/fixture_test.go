@@ -256,3 +256,5 @@ func (f *fixture) setRelease(upload *api.Upload, content release.Release) {
 	require.NoError(f.t, err)
 	upload.Version, upload.ReleaseKey, upload.Release = content.Version, signer.Key(), sealed
 }
+
+func (f *fixture) Verify(key record.Key, sealed record.Record) error { return sealed.Verify(key) }

@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/keyupdate"
+	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
@@ -58,6 +59,7 @@ type Queue interface {
 // within seconds.
 type Records interface {
 	ExchangeBatch(ctx context.Context, operations []api.RecordOperation) []api.RecordResult
+	Verify(key record.Key, sealed record.Record) error
 }
 
 // Options are the dependencies of a Service. All are required.
@@ -146,7 +148,7 @@ func (s *Service) Put(ctx context.Context, owner address.Address, request api.Up
 
 // PutWith is Put with update in place of [store.Store.Update].
 func (s *Service) PutWith(ctx context.Context, owner address.Address, request api.Upload, update func(context.Context, func(*store.Tx) error) error) (list api.UploadList, err error) {
-	content, err := checkUpload(request)
+	content, err := s.checkUpload(request)
 	if err != nil {
 		return list, api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
@@ -203,7 +205,7 @@ func (s *Service) PutWith(ctx context.Context, owner address.Address, request ap
 
 // checkUpload returns the content of the release record, and checks that the
 // packets can only form encrypted messages.
-func checkUpload(request api.Upload) (content release.Release, err error) {
+func (s *Service) checkUpload(request api.Upload) (content release.Release, err error) {
 	if err := request.Validate(); err != nil {
 		return content, err
 	}
@@ -217,7 +219,10 @@ func checkUpload(request api.Upload) (content release.Release, err error) {
 			}
 		}
 	}
-	content, err = release.OpenRelease(request.Release, request.ReleaseKey, [32]byte(request.EncryptionKey))
+	if err := s.options.Records.Verify(request.ReleaseKey, request.Release); err != nil {
+		return content, fmt.Errorf("release record: %w", err)
+	}
+	content, err = release.OpenVerifiedRelease(request.Release, request.ReleaseKey, [32]byte(request.EncryptionKey))
 	if err == nil && content.Version != request.Version {
 		err = fmt.Errorf("release record has version %d, expected %d", content.Version, request.Version)
 	}

@@ -88,7 +88,7 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 		status.OverdueBy = api.Duration(max(now.Sub(u.getIdleStart()), 0))
 	}
 	if len(u.skip) > 0 {
-		content, _ := release.OpenRelease(u.sealedRelease, u.releaseKey, u.encryptionKey) // It was opened before it was stored.
+		content, _ := release.OpenVerifiedRelease(u.sealedRelease, u.releaseKey, u.encryptionKey) // It was opened before it was stored.
 		status.Replaced = content.Replaced
 	}
 	if u.leaseCount > 0 {

@@ -121,20 +121,19 @@ func hashAddress(mailbox address.Address) uint32 {
 func newGroup(blob store.BlobID, stored api.Group) group {
 	indexed := group{blob: blob, recipientCount: len(stored.Recipients)}
 	recipients := make([]recipient, len(stored.Recipients))
-	domainCount := 0
-	for index, entry := range stored.Recipients {
-		if index == 0 || entry.Address.Domain() != stored.Recipients[index-1].Address.Domain() {
-			domainCount++
+	starts := make([]int, 0, 256)
+	for index, previous := 0, ""; index < len(recipients); index++ {
+		entry := &stored.Recipients[index]
+		recipients[index] = recipient{entry.Tag, entry.Counter, uint32(index), hashAddress(entry.Address)}
+		if domain := entry.Address.Domain(); index == 0 || domain != previous {
+			starts, previous = append(starts, index), domain
 		}
 	}
-	indexed.destinations = slices.Grow(indexed.destinations, domainCount)
-	for start, end := 0, 0; start < len(recipients); start = end {
-		domain := stored.Recipients[start].Address.Domain()
-		for ; end < len(recipients) && stored.Recipients[end].Address.Domain() == domain; end++ {
-			entry := stored.Recipients[end]
-			recipients[end] = recipient{entry.Tag, entry.Counter, uint32(end), hashAddress(entry.Address)}
-		}
-		indexed.destinations = append(indexed.destinations, destination{domain: domain, recipients: recipients[start:end:end]})
+	indexed.destinations = slices.Grow(indexed.destinations, len(starts))
+	starts = append(starts, len(recipients))
+	for index, start := range starts[:len(starts)-1] {
+		end := starts[index+1]
+		indexed.destinations = append(indexed.destinations, destination{domain: stored.Recipients[start].Address.Domain(), recipients: recipients[start:end:end]})
 	}
 	return indexed
 }
@@ -157,7 +156,11 @@ func (u *upload) hasRecipients() bool {
 // listHeldTags returns the delivery tags of the held recipients. A skipped one is not among them,
 // although it stays in the upload until its attempt has an outcome.
 func (u *upload) listHeldTags() release.TagSet {
-	var tags []release.Tag
+	count := 0
+	for target := range u.iterateDestinations {
+		count += len(target.recipients)
+	}
+	tags := slices.Grow([]release.Tag(nil), count)
 	for target := range u.iterateDestinations {
 		for _, held := range target.recipients {
 			if !u.skip.Contains(held.tag) {
@@ -311,6 +314,7 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 			exceptions = indexExceptions(progress.Exceptions)
 			retryAt = now.Add(limits.computeRetryDelay(now.Sub(u.getIdleStart()), len(exceptions)*len(u.groups)))
 		}
+		deliveredCount := len(delivered)
 		for _, held := range target.recipients {
 			failure, hasFailed := exceptions[exceptionKey{target.domain, held.addressHash}]
 			if !hasFailed {
@@ -328,6 +332,9 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 			if target.retryAt = retryAt; len(u.exceptions) < maxExceptions {
 				u.exceptions[held.getDeliveryTag()] = failure
 			}
+		}
+		if len(delivered)-deliveredCount == len(target.recipients) && len(u.exceptions) == 0 {
+			target.recipients = nil // This spares applyEvidence a search for each.
 		}
 	}
 	if len(delivered) > 0 {

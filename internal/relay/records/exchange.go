@@ -39,7 +39,7 @@ func (s *Service) Exchange(ctx context.Context, owner address.Address, operation
 	if slices.ContainsFunc(operations, func(operation api.RecordOperation) bool { return operation.Watch }) {
 		return nil, api.Errorf(api.CodeInvalidRequest, "watch needs an exchange in which every operation is a read with is_lookup")
 	}
-	verifyWrites(operations)
+	s.verifyWrites(operations)
 	refund := s.chargeWrites(ctx, owner, operations)
 	usesSlots := writtenBytes > 0 && s.options.Slots.AddSend(owner.String())
 	results := s.runRequests(ctx, operations, splitOperations(operations, math.MaxInt), usesSlots)

@@ -25,7 +25,7 @@ func (s *Service) WriteDuring(ctx context.Context, owner address.Address, operat
 		refusal = s.checkOperation(s.options.Domain, operation)
 	}
 	if refusal == nil {
-		refusal = verifyWrite(operation)
+		refusal = s.verifyWrite(operation)
 	}
 	if refusal != nil {
 		return api.RecordResult{Error: refusal}, update(func(*store.Tx) error { return nil })

@@ -213,7 +213,7 @@ func canReplace(operation api.RecordOperation, stored row) bool {
 func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.RecordOperation, stored row, isVerified bool) (api.RecordResult, error) {
 	written, now := *operation.Write, s.options.ExpiryClock.Now()
 	if !isVerified && stored.Sequence != 0 { // The key has got a record since.
-		if refusal := verifyWrite(operation); refusal != nil {
+		if refusal := s.verifyWrite(operation); refusal != nil {
 			return api.RecordResult{Error: refusal}, nil
 		}
 		isVerified = true

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"slices"
 	"sync"
 
 	"example.org/vostok/internal/api"
@@ -19,9 +18,29 @@ import (
 // verifiedGenerationSize bounds a verifiedSet to about 2 MiB.
 const verifiedGenerationSize = 16 << 10
 
-func verifyWrite(operation api.RecordOperation) *api.Error {
+// Verify is [record.Record.Verify] with a cache of the valid records. An upload repeats those of its change.
+func (s *Service) Verify(key record.Key, sealed record.Record) error {
+	if err := sealed.Validate(); err != nil {
+		return err
+	}
+	hash := sha256.New()
+	for _, part := range [][]byte{key[:], binary.BigEndian.AppendUint64(nil, sealed.Sequence), sealed.Signature, sealed.Ciphertext} {
+		hash.Write(part)
+	}
+	digest := [sha256.Size]byte(hash.Sum(nil))
+	if s.verified.contains(digest) {
+		return nil
+	}
 	signatureCheckCount.Add(1)
-	if err := operation.Write.Verify(operation.Key); err != nil {
+	err := sealed.Verify(key)
+	if err == nil {
+		s.verified.add(digest)
+	}
+	return err
+}
+
+func (s *Service) verifyWrite(operation api.RecordOperation) *api.Error {
+	if err := s.Verify(operation.Key, *operation.Write); err != nil {
 		return api.Errorf(api.CodeInvalidRequest, "%v", err)
 	}
 	return nil
@@ -29,14 +48,11 @@ func verifyWrite(operation api.RecordOperation) *api.Error {
 
 // verifyWrites sets IsVerified on the valid writes of an account that may be the first of their key. The
 // stores verify the others themselves, and refuse the forgeries.
-func verifyWrites(operations []api.RecordOperation) {
+func (s *Service) verifyWrites(operations []api.RecordOperation) {
 	for index, operation := range operations {
-		if operation.Write == nil || operation.IfSequence != nil && *operation.IfSequence != 0 {
-			continue
+		if operation.Write != nil && (operation.IfSequence == nil || *operation.IfSequence == 0) {
+			operations[index].IsVerified = s.verifyWrite(operation) == nil
 		}
-		operations[index].IsVerified = slices.ContainsFunc(operations[:index], func(earlier api.RecordOperation) bool {
-			return earlier.IsVerified && earlier.Key == operation.Key && earlier.Write.Equal(*operation.Write)
-		}) || verifyWrite(operation) == nil
 	}
 }
 
@@ -55,26 +71,19 @@ func (s *Service) verifyBeforeTransaction(ctx context.Context, voucher string, o
 			return false, nil
 		}
 	}
-	refusal = verifyWrite(operation)
+	refusal = s.verifyWrite(operation)
 	return refusal == nil, refusal
 }
 
 // dropForgery returns stored, or the zero row if its signature is wrong.
 func (s *Service) dropForgery(key record.Key, stored row) row {
-	if !stored.isUnverified {
-		return stored
-	}
-	digest := sha256.Sum256(slices.Concat(key[:], binary.BigEndian.AppendUint64(nil, stored.Sequence), stored.Signature, stored.Ciphertext))
-	if !s.verified.contains(digest) {
-		if verifyWrite(api.RecordOperation{Key: key, Write: &stored.Record}) != nil {
-			return row{}
-		}
-		s.verified.add(digest)
+	if stored.isUnverified && s.Verify(key, stored.Record) != nil {
+		return row{}
 	}
 	return stored
 }
 
-// verifiedSet has the digests of the unverified rows that reads have lately found valid. Its zero value is ready for use.
+// verifiedSet has the digests of the records that were lately found valid. Its zero value is ready for use.
 type verifiedSet struct {
 	mutex             sync.Mutex
 	current, previous map[[sha256.Size]byte]bool
