@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // ListHolderCandidates returns the mailboxes whose relays may get an upload: the
@@ -40,6 +41,19 @@ func (e *Evidence) HasUpload(mailbox Mailbox) bool { return e.Reports[mailbox.Ad
 func (e *Evidence) IsUsable(answer Answer, timers Timers) bool {
 	status := answer.findUpload(e.Version)
 	return answer.Err == nil && !answer.IsCutOff && (status == nil || time.Duration(status.OverdueBy) < timers.withDefaults().FailoverGrace)
+}
+
+// IsOnlyWriter reports whether the records of the version can show nothing that answer lacks: no sibling and no other
+// holder writes them. It is false when a check is due, which also has to find out whether the relay is cut off.
+func (e *Evidence) IsOnlyWriter(a *Account, answer Answer, now time.Time) bool {
+	for holder, report := range e.Reports {
+		if holder != answer.Mailbox.Address && (report.Upload != nil || report.MayHold) || report.IsCutOff || !report.Failure.Since.IsZero() {
+			return false
+		}
+	}
+	status := answer.findUpload(e.Version)
+	return !a.State.HasSiblings() && e.HasUpload(answer.Mailbox) && now.Before(e.NextCheck) &&
+		status != nil && !status.IsStandby && time.Duration(status.OverdueBy) <= timing.ReleaseAlignment+timing.RoundInterval
 }
 
 // ListOlderHeld returns the tags that uploads of older versions hold.

@@ -174,6 +174,10 @@ func (p *reconciliation) askRelay(ctx context.Context, mailbox announce.Mailbox)
 		return answer
 	case p.hasSaved && p.proxy.CountReached(mailbox.Address, relays) >= requiredCount:
 		return answer // The version is new, so it has no progress record.
+	case mailbox.Draining && len(answer.Uploads) == 0 && !p.IsForced && p.hasUsableAnswer():
+		return answer // The usable relay reaches the same records, and precedes this one as a holder.
+	case !p.IsForced && p.evidence.IsOnlyWriter(p.account, answer, p.getTime()):
+		return answer
 	}
 
 	key := record.NewSigner(p.keys.deriveProgressSeed(p.evidence.Version)).Key()

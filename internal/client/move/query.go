@@ -48,8 +48,10 @@ func (p *reconciliation) queryDeliveries(ctx context.Context, checksUploads, nee
 		_, isWatched := slices.BinarySearch(p.watchedDomains, domain)
 		return !isWatched
 	}
+	var surveyed []string
 	if domains := p.assessment.Domains; len(domains) > 0 && (needsDomains || p.assessment.NeedsQueries() || slices.ContainsFunc(domains, isNew)) {
-		if err := p.askQuestions(ctx, nil); err != nil {
+		surveyed = domains
+		if err := p.askQuestions(ctx, domains, nil); err != nil {
 			return err
 		}
 	}
@@ -59,7 +61,11 @@ func (p *reconciliation) queryDeliveries(ctx context.Context, checksUploads, nee
 		if checksUploads = false; len(questions) == 0 {
 			break
 		}
-		if err := p.askQuestions(ctx, questions); err != nil {
+		domains := slices.DeleteFunc(slices.Clone(p.assessment.Domains), func(domain string) bool {
+			_, isSurveyed := slices.BinarySearch(surveyed, domain)
+			return isSurveyed
+		})
+		if err := p.askQuestions(ctx, domains, questions); err != nil {
 			return err
 		}
 	}
@@ -74,8 +80,8 @@ func buildQuery(domains []string, questions []announce.Question) query.Request {
 	return request
 }
 
-// askQuestions also reads the states of the domains, and applies both. It asks no address to which a forward is known to be delayed.
-func (p *reconciliation) askQuestions(ctx context.Context, questions []announce.Question) error {
+// askQuestions also reads the states of domains, and applies both. It asks no address to which a forward is known to be delayed.
+func (p *reconciliation) askQuestions(ctx context.Context, domains []string, questions []announce.Question) error {
 	answers, hasQuestions := answerSet{}, len(questions) > 0
 	if hasQuestions {
 		if err := p.addDelayedForwards(ctx, answers, nil); err != nil {
@@ -83,7 +89,7 @@ func (p *reconciliation) askQuestions(ctx context.Context, questions []announce.
 		}
 		questions = slices.DeleteFunc(questions, func(question announce.Question) bool { return len(answers[question.Contact][question.Address]) > 0 })
 	}
-	result, err := query.Ask(ctx, p.Profile, buildQuery(p.assessment.Domains, questions))
+	result, err := query.Ask(ctx, p.Profile, buildQuery(domains, questions))
 	if err != nil {
 		return err
 	}
