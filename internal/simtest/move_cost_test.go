@@ -61,10 +61,10 @@ func TestMoveCostsTheRelaysTheExpectedOperations(t *testing.T) {
 			name, user, step string
 			expected         []uint64
 		}{
-			{name: "one device", user: "alice", expected: []uint64{2, 4, 6, 13, 4, 8}},
+			{name: "one device", user: "alice", expected: []uint64{2, 4, 6, 13, 3, 8}},
 			{name: "two devices", user: "bob", expected: []uint64{2, 5, 6, 16, 10, 11}},
-			{name: "fetched mail", user: "carol", expected: []uint64{2, 5, 7, 13, 4, 9}},
-			{name: "old relay down", user: "dave", step: "kill old", expected: []uint64{4, 8, 0, 10, 4}}, // The retries of the drain order take transactions too.
+			{name: "fetched mail", user: "carol", expected: []uint64{2, 5, 7, 13, 3, 9}},
+			{name: "old relay down", user: "dave", step: "kill old", expected: []uint64{4, 8, 0, 10, 3}}, // The retries of the drain order take transactions too.
 		} {
 			if test.step != "" {
 				requireNoError(w.Do(test.step))

@@ -20,6 +20,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
 )
 
@@ -77,9 +78,9 @@ type reconciliation struct {
 	firstVersion uint32
 	// signUpInfo is the answer of the relay of created.
 	signUpInfo api.Info
-	// attachedSequence is that of the release record that went with the change, and attachedSkip its content.
-	attachedSequence uint64
-	attachedSkip     release.TagSet
+	// attachedRelease is the release record that went with the change, and attachedSkip its content.
+	attachedRelease record.Record
+	attachedSkip    release.TagSet
 	// writtenCopies has the copies of the account record that uploads have written since the last save.
 	writtenCopies []announce.CopyResult
 

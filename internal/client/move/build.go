@@ -1,6 +1,7 @@
 package move
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -222,7 +223,13 @@ func (p *reconciliation) buildUpload(step announce.Step, groups []api.Group) (ap
 	if err != nil {
 		return upload, err
 	}
-	upload.IsPublished = upload.Release.Sequence == p.attachedSequence && len(p.proxy.ListConfirmed(upload.ReleaseKey)) >= api.LeaseQuorum
+	if upload.Release.Sequence == p.attachedRelease.Sequence {
+		upload.IsPublished = len(p.proxy.ListConfirmed(upload.ReleaseKey)) >= api.LeaseQuorum
+		content, _ := upload.Release.OpenVerified(upload.ReleaseKey, [32]byte(upload.EncryptionKey))
+		if attached, err := p.attachedRelease.OpenVerified(upload.ReleaseKey, [32]byte(upload.EncryptionKey)); err == nil && bytes.Equal(attached, content) {
+			upload.Release = p.attachedRelease // The relay that has carried it need not verify it again.
+		}
+	}
 	isTaken := map[release.Tag]bool{}
 	for _, group := range groups {
 		group.Recipients = slices.DeleteFunc(slices.Clone(group.Recipients), func(recipient api.TaggedRecipient) bool {

@@ -372,7 +372,7 @@ func (p *reconciliation) attachRecords(ctx context.Context, changed *announce.Ac
 	upload, err := p.newUpload(changed, first)
 	if err == nil {
 		p.proxy.AttachWrite(changed.State.ListRecordRelays(), upload.ReleaseKey, upload.Release)
-		p.attachedSequence, p.attachedSkip = upload.Release.Sequence, first.Skip
+		p.attachedRelease, p.attachedSkip = upload.Release, first.Skip
 	}
 	return err
 }
