@@ -80,6 +80,17 @@ func TestMoveCostsTheRelaysTheExpectedOperations(t *testing.T) {
 	}})
 }
 
+// The first holder of a burst gets the second version too, on the connection that has fetched its mail.
+func TestSecondMoveOfABurstUploadsOnTheOpenIMAPConnection(t *testing.T) {
+	RunText(t, moveCostSchedule, Options{Script: func(w *World) {
+		_, firstErr := measureMove(w, "alice", "r1.test")
+		counts, err := measureMove(w, "alice", "r2.test")
+		if err = errors.Join(firstErr, err); err != nil || counts["imap_commands"] != 15 || counts["uploads"] != 2 {
+			t.Errorf("the move has returned %v after %d IMAP commands and %d uploads, expected 15 and 2", err, counts["imap_commands"], counts["uploads"])
+		}
+	}})
+}
+
 // Otherwise each attempt at an overloaded target would hold a connection to the relay that everybody leaves.
 func TestMoveToASilentRelayCostsTheOldOneNothing(t *testing.T) {
 	RunText(t, moveCostSchedule+"30s pause r1 for=5m", Options{Script: func(w *World) {

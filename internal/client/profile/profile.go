@@ -93,6 +93,9 @@ func New(options types.Options) *Profile {
 	return c
 }
 
+// maxTunneledUploadBytes suffices for about 500 contacts, and delays mail by 5 s at 100 kbit/s.
+const maxTunneledUploadBytes = 64 << 10
+
 // selectRoute tunnels the frequent requests, none of which is a long poll.
 func selectRoute(request *http.Request) fetch.Route {
 	path := request.URL.Path
@@ -100,7 +103,8 @@ func selectRoute(request *http.Request) fetch.Route {
 	switch {
 	case api.IsLocalRead(request):
 		return fetch.RouteOrdered
-	case path == api.PathRecordExchange, path == api.PathDeliveries:
+	case path == api.PathRecordExchange, path == api.PathDeliveries,
+		path == api.PathUploads && request.Method == http.MethodPut && request.ContentLength <= maxTunneledUploadBytes:
 		return fetch.RouteAsync
 	case path == api.PathUploads && request.Method == http.MethodGet,
 		slices.ContainsFunc([]string{api.PathInfo, api.PathDevices, api.PathDrain, api.PathFetchedIDs}, hasPrefix):
