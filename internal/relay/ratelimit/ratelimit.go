@@ -2,6 +2,7 @@
 package ratelimit
 
 import (
+	"hash/maphash"
 	"math"
 	"sync"
 	"time"
@@ -14,25 +15,31 @@ import (
 const generationSize = 1 << 15
 
 // Limiter is safe for concurrent use.
+//
+// It stores a seeded 64-bit hash of each key. A string key may be part of a large request, which it
+// would keep in memory, and the garbage collector does not scan a map without pointers.
 type Limiter[Key comparable] struct {
-	clock  *clock.Clock
-	period time.Duration
+	clock     *clock.Clock
+	period    time.Duration
+	seed      maphash.Seed
+	createdAt time.Time
 
 	mutex             sync.Mutex
 	amount            float64
-	current, previous map[Key]bucket
+	current, previous map[uint64]bucket
 }
 
 // bucket is full at its zero value.
 type bucket struct {
-	used      float64
-	updatedAt time.Time
+	used float64
+	// updatedAt counts from Limiter.createdAt.
+	updatedAt time.Duration
 }
 
 // New returns a Limiter that allows each key amount at once, and amount per
 // period in the long run.
 func New[Key comparable](timeSource *clock.Clock, amount int, period time.Duration) *Limiter[Key] {
-	return &Limiter[Key]{clock: timeSource, amount: float64(amount), period: period}
+	return &Limiter[Key]{clock: timeSource, amount: float64(amount), period: period, seed: maphash.MakeSeed(), createdAt: timeSource.Now()}
 }
 
 // SetAmount replaces the amount of New. Each key keeps what it has used.
@@ -70,10 +77,11 @@ func (l *Limiter[Key]) Borrow(key Key, cost int) (delay time.Duration) {
 }
 
 func (l *Limiter[Key]) putBucket(key Key, state bucket) {
-	if _, found := l.current[key]; !found && (l.current == nil || len(l.current) >= generationSize) {
-		l.previous, l.current = l.current, map[Key]bucket{}
+	hash := maphash.Comparable(l.seed, key)
+	if _, found := l.current[hash]; !found && (l.current == nil || len(l.current) >= generationSize) {
+		l.previous, l.current = l.current, map[uint64]bucket{}
 	}
-	l.current[key] = state
+	l.current[hash] = state
 }
 
 // GetDelay returns what Take would return, and takes nothing.
@@ -93,11 +101,12 @@ func (l *Limiter[Key]) computeDelay(state bucket, cost int) time.Duration {
 
 // getBucket returns the bucket of key, refilled to the present.
 func (l *Limiter[Key]) getBucket(key Key) bucket {
-	state, found := l.current[key]
+	hash := maphash.Comparable(l.seed, key)
+	state, found := l.current[hash]
 	if !found {
-		state = l.previous[key]
+		state = l.previous[hash]
 	}
-	now := l.clock.Now()
-	refill := l.amount * float64(max(now.Sub(state.updatedAt), 0)) / float64(l.period)
+	now := l.clock.Now().Sub(l.createdAt)
+	refill := l.amount * float64(max(now-state.updatedAt, 0)) / float64(l.period)
 	return bucket{max(state.used-refill, 0), now}
 }
