@@ -47,7 +47,7 @@ const (
 	peerTimeout = 3 * time.Second
 	// maxFrameBytes is above the largest group of transactions.
 	maxFrameBytes         = 1 << 30
-	maxRetainedFrameBytes = 2 << 20
+	maxRetainedFrameBytes = 8 << 20
 	bufferBytes           = 64 << 10
 	socketBufferBytes     = 240 << 10
 )

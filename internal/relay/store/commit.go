@@ -22,6 +22,10 @@ const (
 	urgentGroupTime = 2 * time.Millisecond
 )
 
+// maxRetainedChangeBytes bounds the buffer that the commit loop keeps. The last member of a group, such as
+// a full batch of updates, can be several times maxGroupBytes.
+const maxRetainedChangeBytes = 8 << 20
+
 // A transaction is charged its execution time, and these for its share of a commit.
 const costPerTransaction, costPerByte = 10 * time.Microsecond, 10 * time.Nanosecond
 
@@ -126,7 +130,7 @@ func (s *Store) runCommitLoop() {
 		s.requests.startCommit(now.Add(pace.chooseInterval(now, current.members, s.overlay.byteCount)), current.ordinary.requestCount > 0)
 		committedHistory := s.advancePosition()
 		changes, err := s.overlay.sealChanges(buffer)
-		if changes != nil && cap(changes) <= 4*maxGroupBytes {
+		if changes != nil && cap(changes) <= maxRetainedChangeBytes {
 			buffer = changes
 		}
 		switch s.failure = cmp.Or(s.failure, err); {

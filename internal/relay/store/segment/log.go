@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// maxRetainedBufferBytes bounds the write buffer that a Log keeps.
-const maxRetainedBufferBytes = 2 << 20
+// maxRetainedBufferBytes bounds the write buffer that a Log keeps. A group with full batches of updates has 2 to 5 MiB.
+const maxRetainedBufferBytes = 8 << 20
 
 // A segment ends at one part in segmentShareDivisor of what its Log has written, and not below
 // minSegmentBytes. Data of one age, which is often deleted together, then fills whole files on a
