@@ -29,6 +29,13 @@ const (
 // pollBackoff spaces the polls of a record relay while a device watches one of its records. Each lookup restarts it.
 var pollBackoff = clock.Backoff{Initial: 4 * time.Second, Max: time.Minute}
 
+// computePollTime returns a time within the range of pollBackoff. It is a multiple of half the upper bound, so
+// that the polls of all sources share a wake-up, as do those that a record relay receives.
+func computePollTime(now time.Time, idleCount int) time.Time {
+	bound := pollBackoff.ComputeBound(idleCount)
+	return now.Add(bound).Truncate(bound / 2)
+}
+
 var lookupCount = counter.New("record_lookups", "Copies of contacts' records that this relay's accounts have asked for.")
 
 // recordRelays sends the requests of a lookupService.
@@ -159,7 +166,7 @@ func (l *lookupService) openBatch(domain string) *lookupBatch {
 
 // followSource runs the rounds of one record relay, until nothing of it is cached.
 func (l *lookupService) followSource(current *source) {
-	for idleCount := 0; l.clock.WaitUntil(l.ctx, l.clock.Now().Add(pollBackoff.Delay(idleCount)), current.wake) == nil; idleCount++ {
+	for idleCount := 0; l.clock.WaitUntil(l.ctx, computePollTime(l.clock.Now(), idleCount), current.wake) == nil; idleCount++ {
 		l.mutex.Lock()
 		batch, isWatched := current.open, current.watchCount > 0
 		l.evictExpired(current)
