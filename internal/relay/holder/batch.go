@@ -294,7 +294,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 func (s *Service) refreshUpload(reader store.Reader, u *upload, known evidence, now time.Time) (hasChanged bool, err error) {
 	hasChanged = u.convertHold(s.getClockOffset())
 	for _, ticket := range u.listOpenTickets() {
-		progress, err := s.getProgress(reader, u.owner, ticket)
+		progress, err := ignoreUnknownTicket(s.options.Queue.GetOutcome(reader, u.owner, ticket))
 		if err != nil {
 			return false, err
 		}

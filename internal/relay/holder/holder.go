@@ -49,6 +49,7 @@ type Queue interface {
 	WaitForRoom(ctx context.Context) error
 	AppendStored(tx *store.Tx, message envelope.Envelope, stored queue.StoredUpdate, terms queue.Terms) (queue.Ticket, error)
 	GetProgress(reader store.Reader, owner address.Address, ticket queue.Ticket) (queue.Progress, error)
+	GetOutcome(reader store.Reader, owner address.Address, ticket queue.Ticket) (queue.Progress, error)
 	GetDestination(domain string) queue.Destination
 	Probe(domains ...string)
 	WatchAll(notify func(owner address.Address, ticket queue.Ticket))

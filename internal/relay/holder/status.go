@@ -64,7 +64,7 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 	}
 	wallTime, knowsAllAttempts := s.options.Clock.Now(), len(u.attempts) < maxAttempts
 	for _, ticket := range u.attempts {
-		progress, err := s.getProgress(reader, u.owner, ticket)
+		progress, err := ignoreUnknownTicket(s.options.Queue.GetProgress(reader, u.owner, ticket))
 		if err != nil {
 			return status, err
 		}
@@ -97,9 +97,8 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 	return status, nil
 }
 
-// getProgress returns nil for a ticket that the queue no longer knows.
-func (s *Service) getProgress(reader store.Reader, owner address.Address, ticket queue.Ticket) (*queue.Progress, error) {
-	progress, err := s.options.Queue.GetProgress(reader, owner, ticket)
+// ignoreUnknownTicket returns nil for a ticket that the queue no longer knows.
+func ignoreUnknownTicket(progress queue.Progress, err error) (*queue.Progress, error) {
 	if errors.Is(err, queue.ErrUnknownTicket) {
 		return nil, nil
 	}

@@ -242,7 +242,17 @@ func loadTrackedMessage(reader store.Reader, key store.Key) (_ *trackedMessage, 
 }
 
 // GetProgress returns the state of a tracked message of owner, or ErrUnknownTicket.
-func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket Ticket) (progress Progress, err error) {
+func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket Ticket) (Progress, error) {
+	return q.readProgress(reader, owner, ticket, map[string]api.Position{})
+}
+
+// GetOutcome is GetProgress without the Positions, which are most of its cost.
+func (q *Queue) GetOutcome(reader store.Reader, owner address.Address, ticket Ticket) (Progress, error) {
+	return q.readProgress(reader, owner, ticket, nil)
+}
+
+// readProgress fills and returns positions, unless that is nil.
+func (q *Queue) readProgress(reader store.Reader, owner address.Address, ticket Ticket, positions map[string]api.Position) (progress Progress, err error) {
 	message, err := loadTrackedMessage(reader, buildReceiptKey(owner, ticket.Sequence))
 	if err != nil {
 		return progress, err
@@ -255,10 +265,12 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 	}
 	skipped, resending := message.listExceptions(&progress)
 	progress.MayBeBehind = ticket.Epoch != q.epoch
-	// Damage may have removed what an earlier epoch has stored in the relay's own mailboxes.
-	progress.Positions = map[string]api.Position{q.options.Domain: {}}
-	if position := q.options.Store.GetPosition(); ticket.Epoch == q.epoch && position.Epoch == q.storeEpoch {
-		progress.Positions[q.options.Domain] = position
+	if progress.Positions = positions; positions != nil {
+		position := q.options.Store.GetPosition()
+		if ticket.Epoch != q.epoch || position.Epoch != q.storeEpoch {
+			position = api.Position{} // Damage may have removed what an earlier epoch has stored in the relay's own mailboxes.
+		}
+		positions[q.options.Domain] = position
 	}
 	// unseen has the domains whose cursor in memory has passed exceptions that reader lacks.
 	unseen := map[string]uint64{}
@@ -282,8 +294,8 @@ func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket T
 			progress.Skipped = append(progress.Skipped, domain)
 		} else if isPending {
 			progress.Pending = append(progress.Pending, domain)
-		} else {
-			progress.Positions[domain] = position
+		} else if positions != nil {
+			positions[domain] = position
 		}
 	})
 	q.mutex.Unlock()
