@@ -24,7 +24,10 @@ const (
 	// leaves a large store some hours of a day for that.
 	purgeInterval = 20 * time.Hour
 	// defaultLivePercent is how full a file may be and be collected while there is room.
-	defaultLivePercent = 50
+	// The log of a busy holder has just over half in mail, and the rest in rows that Pebble has too.
+	defaultLivePercent = 66
+	// scarceLivePercent applies while less than four times the reserve is free.
+	scarceLivePercent = 90
 	// While there is room, each count of the blobs that finds nothing to collect doubles the
 	// delay of the next, up to maxCountDelay.
 	maxCountDelay = 80 * time.Second
@@ -104,7 +107,10 @@ func (c *collector) collectSparseFiles() (err error) {
 	if files, c.blobCount, err = c.measureFiles(); err != nil {
 		return err
 	}
-	maxLivePercent, freedBytes := chooseLivePercent(availableBytes, storeBytes), int64(0)
+	maxLivePercent, freedBytes := int64(defaultLivePercent), int64(0)
+	if availableBytes < 4*ReservedBytes {
+		maxLivePercent = scarceLivePercent
+	}
 	files = slices.DeleteFunc(files, func(file fileUsage) bool { return file.liveBytes*100 > file.size*maxLivePercent })
 	for _, file := range files {
 		freedBytes += file.size - file.liveBytes
@@ -113,7 +119,7 @@ func (c *collector) collectSparseFiles() (err error) {
 		c.countDelay, c.postponedBytes = min(max(2*c.countDelay, collectInterval), maxCountDelay), 0
 		return nil
 	}
-	if c.countDelay = 0; maxLivePercent == defaultLivePercent && freedBytes > c.postponedBytes+c.postponedBytes/16 && freedBytes < storeBytes/freedShareDivisor {
+	if c.countDelay = 0; availableBytes >= max(4*ReservedBytes, storeBytes) && freedBytes > c.postponedBytes+c.postponedBytes/16 && freedBytes < storeBytes/freedShareDivisor {
 		c.postponedBytes = freedBytes
 		c.written.notify()
 		return nil
@@ -133,18 +139,6 @@ func (d *Disk) checkCurrentSegment() error {
 	d.logger.Warn("the current segment is missing or truncated; continuing in a new one")
 	d.damage.rescan.notify()
 	return d.releaseLog()
-}
-
-// chooseLivePercent returns how full a file may be and still be collected. Copying costs
-// time, so it must free more the more room there is.
-func chooseLivePercent(availableBytes, storeBytes int64) int64 {
-	switch {
-	case availableBytes < 4*ReservedBytes:
-		return 90
-	case availableBytes < storeBytes:
-		return 66
-	}
-	return defaultLivePercent
 }
 
 // startPurge ends the current segment if a purge is due.
