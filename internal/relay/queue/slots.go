@@ -14,9 +14,10 @@ const (
 	phaseCount = 16
 	// commitsPerInterval sets how long a receiver collects updates for one fsync.
 	commitsPerInterval = 7
-	// After a quiet interval, calls wait for nothing during this share of it. One
-	// event can cause many calls.
-	immediateDivisor = 50
+	// After quietIntervalCount intervals without a call, calls wait for nothing during one part in
+	// immediateDivisor of an interval. One event can cause many calls. With a count of 1, a relay that
+	// gets updates in each of its slots would be quiet before half of them.
+	quietIntervalCount, immediateDivisor = 3, 50
 )
 
 // Slots says when updates are sent and committed, so that they share wake-ups and
@@ -24,7 +25,7 @@ const (
 // from the name. Its updates from all senders therefore arrive together. A wrong
 // clock only loses that saving.
 //
-// A relay that has neither sent nor received an update for an interval waits for
+// A relay that has neither sent nor received an update for three intervals waits for
 // nothing. Slots is safe for concurrent use.
 type Slots struct {
 	clock    *clock.Clock
@@ -57,7 +58,7 @@ func (s *Slots) ReserveCommitDelay() time.Duration {
 func (s *Slots) getRecordDelay() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.lastUsedAt.Sub(s.quietEndAt) <= s.interval/immediateDivisor || s.clock.Now().Sub(s.lastUsedAt) >= s.interval {
+	if s.lastUsedAt.Sub(s.quietEndAt) <= s.interval/immediateDivisor || s.clock.Now().Sub(s.lastUsedAt) >= quietIntervalCount*s.interval {
 		return 0
 	}
 	return s.clock.ToRealDuration(s.interval * 2 / 3)
@@ -68,7 +69,7 @@ func (s *Slots) reserveDelay(now time.Time, domain string, period time.Duration)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	// The clock may have stepped back.
-	if now.Sub(s.lastUsedAt).Abs() >= s.interval {
+	if elapsed := now.Sub(s.lastUsedAt); elapsed <= -s.interval || elapsed >= quietIntervalCount*s.interval {
 		s.quietEndAt = now
 	}
 	if s.lastUsedAt = now; period <= 0 || now.Sub(s.quietEndAt).Abs() <= s.interval/immediateDivisor {

@@ -18,10 +18,13 @@ const (
 	// Two waits of interval are shorter than the delay after which a device asks another relay.
 	interval = 800 * time.Millisecond
 	// phaseCount is the number of different slots. A relay collects writes for half the
-	// time between two, and treats those within lateSlotCount of them as sent in its slot.
+	// time between two, and has one more commit for those that arrive within lateSlotCount of them.
 	phaseCount, lateSlotCount = 8, 2
 	// maxBurstCount is how many requests a quiet relay serves without waiting.
 	maxBurstCount = 16
+	// maxBusyCount is for how many intervals a relay can stay busy without a request. That spans the
+	// time between the rounds of holders, whose writes arrive together.
+	maxBusyCount = 8
 )
 
 // Schedule computes the delays of one relay, in real time. It is safe for concurrent use.
@@ -57,8 +60,10 @@ func (s *Schedule) AddCommit(caller string, mayBeLate bool) time.Duration {
 
 func (s *Schedule) computeCommitDelay(now time.Time, mayBeLate bool) time.Duration {
 	age, step := s.measureAge(now, s.domain), max(s.interval/phaseCount/2, 1)
-	if age < step || mayBeLate && age < lateSlotCount*s.interval/phaseCount {
-		return step - age%step
+	if age < step {
+		return step - age
+	} else if lateAge := lateSlotCount * s.interval / phaseCount; mayBeLate && age < lateAge {
+		return lateAge - age
 	}
 	return s.interval - age + step
 }
@@ -84,7 +89,7 @@ func (m *loadMeter) addRequest(now time.Time, caller string, interval time.Durat
 	if burstStart := now.Add(-maxBurstCount * interval); m.busyUntil.Before(burstStart) {
 		m.busyUntil = burstStart
 	}
-	if caller != m.lastCaller && !now.Before(m.busyUntil) {
+	if caller != m.lastCaller && m.busyUntil.Sub(now) < (maxBusyCount-1)*interval {
 		m.busyUntil = m.busyUntil.Add(interval)
 	}
 	m.lastCaller = caller

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/timing"
 )
 
 func TestWritesSentInASlotCommitInThatSlot(t *testing.T) {
@@ -19,9 +20,10 @@ func TestWritesSentInASlotCommitInThatSlot(t *testing.T) {
 		if commitDelay := s.computeCommitDelay(now, true); min(sendDelay, commitDelay) <= 0 || max(sendDelay, commitDelay) > interval {
 			t.Fatalf("send delay is %v and commit delay %v, expected 0 to %v", sendDelay, commitDelay, interval)
 		}
-		for _, latency := range []time.Duration{0, 30 * time.Millisecond, 150 * time.Millisecond} {
-			if delay := s.computeCommitDelay(now.Add(sendDelay+latency), true); delay > 50*time.Millisecond {
-				t.Fatalf("a write that arrives %v after the slot waits %v, expected at most 50ms", latency, delay)
+		for latency, expected := range map[time.Duration]time.Duration{0: 50, 30: 50, 60: 200, 150: 200} { // in milliseconds
+			latency, expected = latency*time.Millisecond, expected*time.Millisecond
+			if age := latency + s.computeCommitDelay(now.Add(sendDelay+latency), true); age != expected {
+				t.Fatalf("a write that arrives %v after the slot commits after %v, expected %v", latency, age, expected)
 			}
 		}
 	}
@@ -44,6 +46,19 @@ func TestLoadMeterIsBusyOnlyUnderSustainedLoadOfSeveralCallers(t *testing.T) {
 		}
 		if meter.addRequest(now.Add(time.Minute), "other", time.Second) {
 			t.Errorf("%+v: the meter is busy after a quiet minute", test)
+		}
+	}
+}
+
+func TestLoadMeterStaysBusyBetweenTheRoundsOfHolders(t *testing.T) {
+	var meter loadMeter
+	start := time.Unix(1e9, 0)
+	for round := range 4 {
+		for index := range 30 {
+			now := start.Add(time.Duration(round)*timing.RoundAlignment + time.Duration(index)*time.Millisecond)
+			if isBusy := meter.addRequest(now, fmt.Sprint(index), interval); !isBusy && round > 0 {
+				t.Fatalf("request %d of round %d does not wait for a slot", index, round)
+			}
 		}
 	}
 }
