@@ -56,6 +56,8 @@ type Client struct {
 	needsSurvey atomic.Bool
 	// refreshedAt is the real time at which the last refresh that read a mailbox ended.
 	refreshedAt atomic.Pointer[time.Time]
+	// sendCount is the number of calls of send that are past their refresh.
+	sendCount atomic.Int32
 	// clockCheckedAt is the last measurement of checkExpiryClock.
 	clockCheckedAt atomic.Pointer[clock.Reading]
 	// reportedMoves has the automatic moves that were planned at the last decision.

@@ -95,8 +95,11 @@ func (c *Client) submitMessages(ctx context.Context) (time.Time, error) {
 	if hasWork, err := profile.Read(c.Profile, (*store.Tx).HasOutgoingWork); err != nil || !hasWork {
 		return time.Time{}, err
 	}
-	if err := c.readBeforeSending(ctx); err != nil {
-		return time.Time{}, err
+	// Each send wakes this step, and has read the mail for it.
+	if c.sendCount.Load() == 0 || !c.hasJustRefreshed() {
+		if err := c.readBeforeSending(ctx); err != nil {
+			return time.Time{}, err
+		}
 	}
 	return c.Outgoing.Reconcile(ctx)
 }

@@ -35,10 +35,15 @@ func (p refreshPurpose) getTimeout() time.Duration {
 //
 // The connections stay open until ctx ends, and carry the small requests that follow.
 func (c *Client) refresh(ctx context.Context, purpose refreshPurpose) error {
-	if last := c.refreshedAt.Load(); last != nil && time.Since(*last) < sendRefreshInterval && purpose == refreshForSend {
+	if purpose == refreshForSend && c.hasJustRefreshed() {
 		return c.Devices.CheckDeviceLinked(ctx)
 	}
 	return c.refreshNewMailboxes(ctx, purpose, &profile.SkipList{})
+}
+
+func (c *Client) hasJustRefreshed() bool {
+	last := c.refreshedAt.Load()
+	return last != nil && time.Since(*last) < sendRefreshInterval
 }
 
 // refreshNewMailboxes is refresh for the mailboxes that skipped has not visited. It adds the relays that hang to skipped.

@@ -22,6 +22,8 @@ func (c *Client) send(ctx context.Context, queue func(context.Context) error) er
 	if err := c.refresh(ctx, refreshForSend); err != nil {
 		return err
 	}
+	c.sendCount.Add(1)
+	defer c.sendCount.Add(-1)
 	if err := queue(ctx); err != nil {
 		return err
 	}
