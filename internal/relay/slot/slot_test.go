@@ -20,8 +20,8 @@ func TestWritesSentInASlotCommitInThatSlot(t *testing.T) {
 		if commitDelay := s.computeCommitDelay(now, true); min(sendDelay, commitDelay) <= 0 || max(sendDelay, commitDelay) > interval {
 			t.Fatalf("send delay is %v and commit delay %v, expected 0 to %v", sendDelay, commitDelay, interval)
 		}
-		for latency, expected := range map[time.Duration]time.Duration{0: 50, 30: 50, 60: 200, 150: 200} { // in milliseconds
-			latency, expected = latency*time.Millisecond, expected*time.Millisecond
+		for latencyMilliseconds, expectedMilliseconds := range map[int]int{0: 50, 30: 50, 60: 200, 150: 200} {
+			latency, expected := time.Duration(latencyMilliseconds)*time.Millisecond, time.Duration(expectedMilliseconds)*time.Millisecond
 			if age := latency + s.computeCommitDelay(now.Add(sendDelay+latency), true); age != expected {
 				t.Fatalf("a write that arrives %v after the slot commits after %v, expected %v", latency, age, expected)
 			}
