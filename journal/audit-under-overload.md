@@ -37,6 +37,6 @@ The relays' usage covers all deliveries, so the report divides the audited deliv
 
 With the stall timer gone, `TestLostHostLeavesAVerdictOnTheOtherPairs` took between 23 and 125 seconds. The loss races with the moves, and that decides which of the product's
 timeouts expire. In 16 runs at a load of up to 700, the relays settled after 6.6 to 15.5 simulated minutes. The last updates of three runs that I read arrived after 2, 11 and 16
-minutes, which match no timeout, `OutageThreshold` and `DeferralTimeout`; I did not confirm that on the holders. These waits can follow each other while the checker has
-no objection, so the test's `settle_timeout` of 30 minutes had no basis. It is now an hour, above their sum with `TakeoverTimeout`. A fixed moment for the loss was rejected: real processes
+minutes, which match no timeout, `OutageThreshold` and `DeferralTimeout`; I did not confirm that on the holders. They run on the simulated clock, so load hardly lengthens them.
+Raising `settle_timeout` from 30 minutes to an hour was tried and taken back: it is a criterion of the test, and no run has needed more than two thirds of it. A fixed moment for the loss was rejected: real processes
 cannot keep one under load, and the race is what the test is for.

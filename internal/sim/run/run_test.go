@@ -175,9 +175,8 @@ func TestLostHostLeavesAVerdictOnTheOtherPairs(t *testing.T) {
 	t.Parallel()
 	const lostIndex = 0
 	// Host 0 has relay 1, which the users leave, and it computes the rounds' results.
-	// The moment of the loss decides which of the holders' timeouts expire: none, or up to timing.OutageThreshold,
-	// TakeoverTimeout and DeferralTimeout. settle_timeout exceeds their sum; the checker judges the deadline for reach.
-	settings := loadScenario(t, "smoke", "time_scale=10", "timers.hold=40s", "settle_timeout=1h", "chat.duration=70s", "chat.messages_per_second=0.8")
+	// The moment of the loss decides which of the holders' timeouts expire, and so how long the test takes.
+	settings := loadScenario(t, "smoke", "time_scale=10", "timers.hold=40s", "settle_timeout=30m", "chat.duration=70s", "chat.messages_per_second=0.8")
 	hosts, directory := listLoopbackHosts(t, 3, 10), t.TempDir()
 	var workers sync.WaitGroup
 	for index := range hosts {
