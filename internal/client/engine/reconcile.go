@@ -9,6 +9,7 @@ import (
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/fetchedids"
 	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 )
@@ -78,6 +79,26 @@ func (c *Client) readBeforeUpload(ctx context.Context) error {
 	return c.DropRelayFailure(ctx, "fetch mail", c.readBeforeSending(ctx))
 }
 
+// limitFailingRelays is for the steps of Run that hold a lock which a command needs too. It makes each call wait only
+// once, and briefly, for a relay of the user that is failing. The follower of its mailbox finds out if it is merely slow.
+func (c *Client) limitFailingRelays(reconcile func(context.Context) (time.Time, error)) func(context.Context) (time.Time, error) {
+	return func(ctx context.Context) (time.Time, error) {
+		ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
+		if err != nil {
+			return time.Time{}, err
+		}
+		skipped := &profile.SkipList{}
+		for _, relay := range ownRelays.Relays {
+			if relay.IsFailing() {
+				skipped.AddUnlessConnected(relay.Address.Domain())
+			} else {
+				skipped.Exempt(relay.Address.Domain())
+			}
+		}
+		return reconcile(profile.WithSkipList(ctx, skipped))
+	}
+}
+
 // listSteps returns the steps with which Run does the work of Sync, apart from that
 // on each mailbox. Goroutines that they start are added to workers.
 func (c *Client) listSteps(workers *sync.WaitGroup) []step {
@@ -89,7 +110,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 	return []step{
 		{"submit messages", store.TopicOutgoing, c.submitMessages},
 		{"query deliveries", store.TopicQuery, c.newQueryScheduler().reconcile},
-		{"announce relay change", store.TopicOther | store.TopicContact, func(ctx context.Context) (time.Time, error) {
+		{"announce relay change", store.TopicOther | store.TopicContact, c.limitFailingRelays(func(ctx context.Context) (time.Time, error) {
 			if err := c.readBeforeUpload(ctx); err != nil {
 				return time.Time{}, err
 			}
@@ -98,11 +119,11 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 			force := c.hasRestoredRelay.Swap(false) || isFirstCall
 			isFirstCall = false
 			return c.announceChange(ctx, move.Request{IsForced: force})
-		}},
+		})},
 		{"move automatically", store.TopicOther, (&autoMover{Client: c}).reconcile},
-		{"drain addresses", store.TopicOther, withoutForce(c.Drains.ReconcileDrains)},
-		{"write locator record", store.TopicOther, withoutForce(c.Records.ReconcileLocator)},
-		{"look up contacts", store.TopicOther | store.TopicLookup, c.Lookups.NewWatcher(workers).Reconcile},
+		{"drain addresses", store.TopicOther, c.limitFailingRelays(withoutForce(c.Drains.ReconcileDrains))},
+		{"write locator record", store.TopicOther, c.limitFailingRelays(withoutForce(c.Records.ReconcileLocator))},
+		{"look up contacts", store.TopicOther | store.TopicLookup, c.limitFailingRelays(c.Lookups.NewWatcher(workers).Reconcile)},
 		{"copy fetched IDs", store.TopicOther | store.TopicSiblings, c.reconcileFetchedIDs},
 		{"delete expired messages", store.TopicChat, c.deleteExpiredMessages},
 		{"verify kept mail", store.TopicChat, c.retryUnverifiedMail},

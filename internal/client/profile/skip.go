@@ -23,9 +23,9 @@ type SkipList struct {
 	// StragglerTimeout, once one is exempt.
 	SkipsStragglers bool
 
-	mutex           sync.Mutex
-	skipped, exempt map[string]bool
-	visited         sync.Map
+	mutex                    sync.Mutex
+	skipped, exempt, failing map[string]bool
+	visited                  sync.Map
 }
 
 type skipListKey struct{}
@@ -42,6 +42,9 @@ func (l *SkipList) insert(set *map[string]bool, domain string) {
 // Add makes later requests to the API of domain fail with ErrRelaySkipped.
 func (l *SkipList) Add(domain string) { l.insert(&l.skipped, domain) }
 
+// AddUnlessConnected adds domain once a request has waited StragglerTimeout for a connection to it.
+func (l *SkipList) AddUnlessConnected(domain string) { l.insert(&l.failing, domain) }
+
 // Exempt gives the requests to domain their whole timeout.
 func (l *SkipList) Exempt(domain string) { l.insert(&l.exempt, domain) }
 
@@ -57,7 +60,7 @@ func (l *SkipList) classify(domain string) (isSkipped, mayStraggle bool) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.skipped[domain] && !l.exempt[domain], l.SkipsStragglers && len(l.exempt) > 0 && !l.exempt[domain]
+	return l.skipped[domain] && !l.exempt[domain], (l.failing[domain] || l.SkipsStragglers && len(l.exempt) > 0) && !l.exempt[domain]
 }
 
 // WithSkipList returns a context whose requests to relay APIs obey list.
