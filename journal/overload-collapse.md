@@ -47,7 +47,7 @@ it serves, which takes a fifth of its core; half of that is the kernel's accept,
 than fit, a quiet one looks like the others until they have had their turn, so it can need a retry, after 2 to 4 s. The backoff of up to a minute
 also leaves capacity unused at the end of a wave: the last 4% of `surge-overload` take over 30 s.
 
-Slow chat in `scenarios/cascade` remains untraced. A tenth of it, compressed to 12 minutes, had a p99 of 33 s on healthy paths, at a load of 90 to 280.
+Slow chat in `scenarios/cascade` was [traced later](sudden-death.md). A tenth of it, compressed to 12 minutes, had a p99 of 33 s on healthy paths, at a load of 90 to 280.
 It did not appear in virtual time, with two relays dying silently or refusing connections: 1,500 messages on healthy paths took at most 1.3 s.
 
 ## Newcomers at the limit of connections

@@ -280,6 +280,9 @@ func parseHost(data []byte) (Host, error) {
 
 // visitHosts calls visit for each host file in directory or below it, unless its digest is in visited.
 func visitHosts(directory string, visited map[uint64]bool, visit func(Host) error) error {
+	if info, err := os.Stat(directory); err == nil && !info.IsDir() {
+		return fmt.Errorf("%s is a file, expected a directory with files named %s", directory, HostFilePattern)
+	}
 	return filepath.WalkDir(directory+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
