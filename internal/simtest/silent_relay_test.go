@@ -12,7 +12,7 @@ import (
 // The users with an odd index have moved to that relay before, so it also holds their updates.
 func TestRunningDeviceLeavesASilentRelayQuickly(t *testing.T) {
 	const maxMeanDuration = 18 * time.Second // In virtual time. Retries with jitter make single moves vary.
-	delays := []time.Duration{50, 65, 90, 120}
+	delays := []time.Duration{50 * time.Second, 65 * time.Second, 90 * time.Second, 2 * time.Minute}
 	setup := "settings final_phase=15m\nrelay old\nrelay dying\nrelay new\nrelay r1\nrelay r2\nrelay r3\nuser bob r1\n"
 	var steps string
 	for index := range 2 * len(delays) {
@@ -28,7 +28,7 @@ func TestRunningDeviceLeavesASilentRelayQuickly(t *testing.T) {
 		var totalDuration atomic.Int64
 		for index := range 2 * len(delays) {
 			movers.Go(func() {
-				time.Sleep(delays[index/2] * time.Second)
+				time.Sleep(delays[index/2])
 				start := time.Now()
 				if err := w.Do(fmt.Sprintf("move u%d new", index)); err != nil {
 					t.Errorf("the move of u%d has failed: %v", index, err)
