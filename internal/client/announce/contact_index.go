@@ -57,8 +57,9 @@ type taggedContact struct {
 	*Contact
 	// current and former are the parts of all.
 	all, current, former []Target
-	// decision is set by Evidence.Track if isTracked.
+	// decision and drained, which is its ledger.Input.Drained, are set by Evidence.Track if isTracked.
 	decision  ledger.Decision
+	drained   []address.Address
 	isTracked bool
 	// index is the position in the address book, which only grows at its end.
 	index int

@@ -81,5 +81,6 @@
 // held, only after an outage of 5 minutes, so a restart causes no query and no lookup.
 //
 // After a day of failures, only the checks retry an upload. A failed write of the locator record
-// is retried within 10 minutes, or within a day once its record relay has failed for a week.
+// is retried within 10 minutes, or within a day once its record relay has failed for a week
+// and the others have the record.
 package announce

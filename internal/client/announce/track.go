@@ -157,6 +157,8 @@ func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger
 	for index, target := range contact.current {
 		input.Addresses[index] = ledger.ListedAddress{Address: target.Address, IsFlagged: t.lacksQueries(target) && contact.readNotations().IsFlagged(target.Address)}
 	}
+	contact.drained = t.listDrainedAddresses(contact)
+	input.Drained = contact.drained
 	if end, isRestarting := t.awaitRestart(contact, delivery); isRestarting {
 		return ledger.Decision{Delivery: delivery, ReviewAt: end}, true
 	}
@@ -172,6 +174,16 @@ func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger
 		decision.Query = ledger.Query{}
 	}
 	return decision, found || isConfirmed || decision.Receipt.Address != "" || !decision.IsOpen()
+}
+
+// listDrainedAddresses returns ledger.Input.Drained, without the addresses on relays that the user hides from, which it cannot probe.
+func (t *tracker) listDrainedAddresses(contact *taggedContact) (drained []address.Address) {
+	for _, former := range contact.former {
+		if t.isDelivered(former) && !t.account.State.IsHiddenFrom(former.Address) {
+			drained = append(drained, former.Address)
+		}
+	}
+	return drained
 }
 
 // lacksQueries reports whether a server that takes no queries answers for target. Only then does its flag matter.
@@ -318,6 +330,9 @@ func (s *Assessment) addDecision(state *account.State, contact *taggedContact, d
 	if decision.State != ledger.StateDelivered || decision.NeedsQuery {
 		for _, target := range contact.current {
 			domains[target.Address.Domain()] = true
+		}
+		for _, former := range contact.drained {
+			domains[former.Domain()] = true
 		}
 	}
 	if decision.NeedsQuery {

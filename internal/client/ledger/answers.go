@@ -236,7 +236,7 @@ func (d *decider) isUntried(listed ListedAddress) bool {
 // a drain or an upload of fetched IDs. routes has an entry for each address that lacks the delivery.
 func (d *decider) mayBeForwarded(to address.Address, routes map[address.Address][]address.Address) bool {
 	locations := d.ListLocations()
-	return !slices.Contains(locations, to) && (len(locations) == 0 && !d.IsUnsent || slices.ContainsFunc(locations, func(location address.Address) bool {
+	return !slices.Contains(locations, to) && (len(locations) == 0 && !d.IsUnsent || slices.ContainsFunc(slices.Concat(locations, d.input.Drained), func(location address.Address) bool {
 		listed, _ := d.findListed(location)
 		hasProblem := d.Receipt.Address == "" && d.GetTarget(location).Problem != ProblemNone
 		return !hasProblem && len(routes[location]) == 0 && !d.input.Domains.isUnreachable(listed)

@@ -65,6 +65,9 @@ type Input struct {
 	Key        KeyState
 	// Addresses is the recipient's newest known list.
 	Addresses []ListedAddress
+	// Drained has the recipient's former addresses that are known to have got the delivery. Each forwards it to every
+	// later list, wherever the receipt is from.
+	Drained []address.Address
 	// ListedAt is the date of that list on the recipient's clock. With the zero value, only an answer closes a delivery after a move.
 	ListedAt time.Time
 

@@ -194,6 +194,20 @@ func TestDecide(t *testing.T) {
 			s.setState(old, api.DomainDown)
 			s.applyAnswers(absent)
 		}, sentToNewAddress},
+		{"an earlier address forwards past a dead relay", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipient()
+			s.setState(old, api.DomainDown)
+			s.input.Drained, s.input.Domains["first.test"] = []address.Address{"bob@first.test"}, upDomain
+			s.applyAnswers(absent)
+		}, outcome{state: StatePending, needsLookup: true}},
+		{"an earlier address on a dead relay forwards nothing", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipient()
+			s.setState(old, api.DomainDown)
+			s.input.Drained, s.input.Domains["first.test"] = []address.Address{"bob@first.test"}, Domain{State: api.DomainDown}
+			s.applyAnswers(absent)
+		}, sentToNewAddress},
 		{"a move from a running stock relay closes an earlier handover", func(s *scenario) {
 			s.handOverDelivery()
 			s.moveRecipientAfter(2*day, true)
