@@ -92,10 +92,10 @@ and its report separated them. A partition of 30 or 36 s at the release caused a
 ## A partition between a contact's two relays
 
 It delayed a forward for 39 minutes, and the sender repeated the update after 10. Copying the former mailbox's fetched IDs again while its forwards fail was built and reverted: the schedule
-still failed, and a later copy would let the former relay close the deliveries that it has accepted since. Waiting on that relay's word would let it suppress the update. This stays a limit, and the checker has no exemption for it.
+still failed, and a later copy would let the former relay close the deliveries that it has accepted since. Waiting on that relay's word seemed to let it suppress the update. The sender [now does wait](slow-relays-and-repeats.md#a-delayed-forward).
 
 ## An older version with a contact's new address
 
 A device that was cut off for 7 s uploaded the second version of a burst with a contact's former address, while the first had the new one. The former address was delivered, and the first holder
 sent its version when its deferral ended. Untried: once a contact is reached, a device could skip all their addresses that an older version of the burst still holds, which needs it online.
-Or the older upload could name the former addresses, so that its holder sees their delivery, which lets it pair them.
+Or the older upload could name the former addresses, so that its holder sees their delivery, which lets it pair them. A [lookup before the upload](slow-relays-and-repeats.md#an-older-version) fixed it.

@@ -246,7 +246,7 @@ func (t *tracker) findReceipt(contact *taggedContact, target Target) (ledger.Rec
 
 // awaitRestart reports whether the relay of the receipt is down, and may only be restarting. That of a former
 // address gets timing.OutageThreshold, because its drain would repeat a resend. The device may not run again soon after a
-// forced reconciliation, which therefore counts from the contact's move: a relay that had run since would have forwarded the update.
+// forced reconciliation, which therefore counts from the contact's move or the release, whichever is later: a relay that had run since would have forwarded the update.
 func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery) (end time.Time, isRestarting bool) {
 	domain := delivery.Receipt.Address.Domain()
 	if t.input.Domains[domain].State != api.DomainDown || len(delivery.Resend.To) > 0 {
@@ -264,7 +264,8 @@ func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery)
 	case isListed:
 		timeout = restartTimeout
 	case t.input.IsForced:
-		since = clock.Earliest(since, time.Unix(int64(contact.Version), 0))
+		releasedAt := clock.Earliest(t.HoldEnd, t.account.State.GetLatestListTime().Add(timing.Hold))
+		since = clock.Earliest(since, time.Unix(max(int64(contact.Version), releasedAt.Unix()), 0))
 	}
 	end = since.Add(timeout)
 	return end, !since.After(t.input.Now) && t.input.Now.Before(end)
