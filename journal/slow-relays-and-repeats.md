@@ -69,6 +69,10 @@ commit, or in a closed connection. In virtual time this needed an fsync of 400 m
 - A removal that was saved offline took a target from the earlier drains. When the device restored that address, they forwarded all mail there again. They now keep
   their targets until the removal is verified. Leaving fetched mail out of every replay would be simpler, but the replay is what outruns a delayed forward along a chain.
 - `sync` counted the outage of a former relay from the contact's move, although the update had arrived there later. It showed in 1 of 300 schedules with bursts and slow relays.
+- A sibling that had missed one list of a contact added the newest addresses to an upload that had the missed one. An unrelated change moved the end of
+  `siblings-learn-a-move-after-the-release.txt` to just before the release, and 36 of 40 seeds then repeated. The device now tests whether the tags of unknown addresses are that
+  contact's, which left 6 of 60: an address that has just been sent is no longer listed, and its forward has not arrived. It therefore also waits around the release: 0 of 120.
+  A release that is over 2 minutes late still has that gap of a few seconds.
 
 ## The load of late deliveries
 

@@ -122,6 +122,8 @@ type holdings struct {
 	inFlight release.TagSet
 	// isReleaseNear is Evidence.MayBeReleased.
 	isReleaseNear bool
+	// hasUnknownInTransit is Evidence.hasUnknownTagsInTransit.
+	hasUnknownInTransit bool
 	// down has the start of each outage, and dead the domains for which it has reached timing.OutageThreshold.
 	down       map[string]time.Time
 	dead       map[string]bool
@@ -219,6 +221,7 @@ func (e *Evidence) Assess(a *Account, contactIndex *ContactIndex, answers []Answ
 		}
 	}
 	all.inFlight, all.isReleaseNear = e.listInFlightTags(all.held, timers, now), e.MayBeReleased(timers, now)
+	all.hasUnknownInTransit = e.hasUnknownTagsInTransit(a, contactIndex, all.held, timers, now)
 	e.inheritReplacements(a, contactIndex, &all, answers, timers)
 	all.skip = all.skip.Subtract(contactIndex.unblocked).Subtract(e.listRevivedTags(contactIndex, all.skip))
 	all.skip = all.skip.Subtract(e.Excluded) // contactIndex.blocked has those that are still excluded.
@@ -320,6 +323,11 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 	case contact.hasTarget(isReadable):
 		view.State = ContactReached
 		return nil
+	case slices.ContainsFunc(contact.former, func(target Target) bool {
+		return slices.Contains(e.SiblingAddresses[contact.Fingerprint], target.Address) && isOnItsWay(target)
+	}):
+		view.State = ContactHeld // That address may be newer than the known list.
+		return nil
 	}
 	// The new addresses replace a held one unless it is in flight. A relay that does not
 	// answer may have stored that update, so only its death or its own reply ends the wait.
@@ -331,6 +339,10 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 	isNew := func(target Target) bool { return !all.held.Contains(target.getDeliveryTag()) }
 	if index >= 0 && (!slices.ContainsFunc(targets, isOnItsWay) || slices.ContainsFunc(targets, isNew)) {
 		view.State, result.awaitedDomain = ContactHeld, contact.former[index].Address.Domain()
+		return nil
+	}
+	if all.hasUnknownInTransit && len(contact.former) > 0 && !contact.hasTarget(func(target Target) bool { return e.isSubmitted(target.getFirstTag()) }) {
+		view.State, result.awaitedDomain = ContactHeld, contact.former[0].Address.Domain()
 		return nil
 	}
 	view.FailingSince = failingSince

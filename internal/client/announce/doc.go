@@ -50,6 +50,10 @@
 //   - Recipients that only a sibling knows are uploaded again, with their key packets and the
 //     new payload. A new version also skips the addresses that an earlier one of its burst has
 //     replaced. A device that could fetch no mail looks its contacts up instead.
+//   - Before a device adds a contact to a sibling's upload, it checks whether the tag of an unknown
+//     address there is that contact's. Such an address counts as a former one, but is replaced only
+//     if it fails, because it may be the newer. From 30 s before the end of the hold until 2 minutes
+//     after it, it adds no contact who has moved to an upload with unknown addresses.
 //   - Missing evidence starts no second set: a device whose holder is silent queries the
 //     delivery IDs before it uploads elsewhere. An hour after the release, the account record
 //     gets the delivered and the undelivered tags, and later those of the contacts who have

@@ -63,6 +63,8 @@ type Evidence struct {
 	// what a sibling has uploaded to a holder that does not answer.
 	Published SkipList `json:"published,omitzero"`
 
+	// SiblingAddresses has the contacts' addresses that the device knows only from a sibling's upload.
+	SiblingAddresses map[cert.Fingerprint][]address.Address `json:"sibling_addresses,omitempty"`
 	// Redirected has the contacts whose earlier address had failed at an upload.
 	Redirected map[cert.Fingerprint]bool `json:"redirected,omitempty"`
 	// UnusableKeys has the contacts to whose certificate nothing can be encrypted.

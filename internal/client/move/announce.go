@@ -216,7 +216,7 @@ func loadEvidence(tx *store.Tx) (*announce.Evidence, error) {
 }
 
 func (p *reconciliation) tagContacts() {
-	contacts := p.account.CorrectContactAges(p.contacts, p.Clock.Now())
+	contacts := p.account.CorrectContactAges(p.evidence.AddSiblingAddresses(p.contacts), p.Clock.Now())
 	p.contactIndex = announce.NewContactIndex(contacts, p.keys.newTagger(), p.account.State.GetRelease(), p.account.State.GetLatestListTime())
 }
 

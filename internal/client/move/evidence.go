@@ -85,8 +85,20 @@ func (p *reconciliation) gatherEvidence(ctx context.Context) error {
 		}
 		p.askRelays(ctx, p.account.ListMailboxes())
 		p.applyHold()
+		p.identifySiblingAddresses(ctx)
 	}
 	return err
+}
+
+// identifySiblingAddresses finds the new recipients whom a sibling has uploaded under other addresses. After a failure they get the update twice.
+func (p *reconciliation) identifySiblingAddresses(ctx context.Context) {
+	for _, source := range p.evidence.ListUnidentifiedSources(p.account, p.assessment, p.answers, p.GetTimers()) {
+		groups, err := p.fetchGroups(ctx, source)
+		if p.LogFailure(ctx, "read the recipients of another device's upload", err); p.evidence.IdentifySiblingAddresses(p.assessment, p.keys.newTagger(), groups) {
+			p.tagContacts()
+			p.assess()
+		}
+	}
 }
 
 // isSettled reports whether the answers so far leave nothing to upload anywhere.
