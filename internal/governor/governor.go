@@ -31,17 +31,18 @@ func Run(ctx context.Context) {
 		go limitGarbage(ctx)
 	}
 	previousCPUTime, isSupported := readCPUTime()
+	state := policy{processorCount: 1, maxProcessors: runtime.GOMAXPROCS(0)}
+	processors.update(func() { processors.maxCount = state.maxProcessors })
+	defer processors.update(func() { processors.maxCount = 0 })
 	if os.Getenv("GOMAXPROCS") != "" || !isSupported {
 		<-ctx.Done()
 		return
 	}
-	state := policy{processorCount: 1, maxProcessors: runtime.GOMAXPROCS(0)}
 	defer runtime.SetDefaultGOMAXPROCS()
+	defer processors.update(func() { processors.chosenCount = 0 })
 	wasSerial := false
 	for previousTime, usedCores := time.Now(), 0.0; ; {
-		// Setting GOMAXPROCS stops the runtime from following the affinity mask. With
-		// more processors than cores, idle garbage collection would displace real work.
-		runtime.GOMAXPROCS(min(state.chooseProcessorCount(usedCores), countAllowedCores()))
+		processors.update(func() { processors.chosenCount = state.chooseProcessorCount(usedCores) })
 		if isSerial := state.processorCount == 1; isSerial != wasSerial {
 			setTimerSlack(isSerial)
 			wasSerial = isSerial

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -39,4 +40,15 @@ func countAllowedCores() int {
 		return runtime.NumCPU()
 	}
 	return allowed.Count()
+}
+
+// readMachineTimes returns zeros if /proc/stat cannot be read.
+func readMachineTimes() machineTimes {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return machineTimes{}
+	}
+	stat, _ := files.Stat()
+	times := stat.CPUTotal
+	return machineTimes{busy: times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ, stolen: times.Steal}
 }

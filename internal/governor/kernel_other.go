@@ -7,3 +7,5 @@ import "runtime"
 func setTimerSlack(bool) {}
 
 func countAllowedCores() int { return runtime.NumCPU() }
+
+func readMachineTimes() machineTimes { return machineTimes{} }

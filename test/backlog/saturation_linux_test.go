@@ -101,6 +101,8 @@ type saturationRun struct {
 	// quietPairCount counts the pairs of all phases, each of which has new accounts.
 	quietPairCount int
 	electionCount  uint64
+	// firstCore is the group of cpulimit.RestrictCores for node 1.
+	firstCore int
 }
 
 func startSaturationRun(b *testing.B, maxConnections int) *saturationRun {
@@ -117,10 +119,10 @@ func startSaturationRun(b *testing.B, maxConnections int) *saturationRun {
 	require.NoError(b, processes.ListNodes(domain)[0].WaitUntilRedundant(b.Context()))
 	file, err := network.ReadFile(processes.NetworkFile())
 	require.NoError(b, err)
-	firstCore := mathrand.N(1024)
+	r.firstCore = mathrand.N(1024)
 	for index, node := range file.Relays {
 		if node.Domain == domain {
-			require.NoError(b, cpulimit.RestrictCores(node.PID, 1, firstCore+index))
+			require.NoError(b, cpulimit.RestrictCores(node.PID, 1, r.firstCore+index))
 		}
 	}
 	return r

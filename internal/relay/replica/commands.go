@@ -26,14 +26,15 @@ var errCommandRunning = errors.New("another node command is in progress")
 
 func (n *Node) listCommandHandlers() map[string]CallHandler {
 	return map[string]CallHandler{
-		callPrepareSecret: NewCallHandler(n.prepareSecret),
-		callRetire:        NewCallHandler(n.retire),
-		callStopRetired:   NewCallHandler(n.stopRetired),
-		callSkipPeer:      NewCallHandler(n.skipPeer),
-		callCheckComplete: NewCallHandler(n.checkComplete),
-		callVerifyStore:   NewCallHandler(n.findRepairableDamage),
-		callMeasureCommit: NewCallHandler(n.measureCommit),
-		callStoreProbe:    NewCallHandler(n.storeProbe),
+		callPrepareSecret:   NewCallHandler(n.prepareSecret),
+		callRetire:          NewCallHandler(n.retire),
+		callStopRetired:     NewCallHandler(n.stopRetired),
+		callSkipPeer:        NewCallHandler(n.skipPeer),
+		callCheckComplete:   NewCallHandler(n.checkComplete),
+		callVerifyStore:     NewCallHandler(n.findRepairableDamage),
+		callMeasureCommit:   NewCallHandler(n.measureCommit),
+		callMeasureCapacity: NewCallHandler(n.measureCapacity),
+		callStoreProbe:      NewCallHandler(n.storeProbe),
 	}
 }
 

@@ -72,12 +72,14 @@ func (l *loop) abstains() bool {
 	return false
 }
 
+func (r *Report) isEligibleFollower() bool { return r.Role == RoleFollower && r.Unfit == "" }
+
 // selectSuccessor returns the follower with the longest log, or raft.None.
-func (l *loop) selectSuccessor(accept func(*Report, tracker.Progress) bool) (best uint64) {
+func (l *loop) selectSuccessor(accept func(uint64, *Report, tracker.Progress) bool) (best uint64) {
 	progress := l.raft.Status().Progress
 	for _, id := range l.node.ListPeers() {
 		report := l.node.peers[id].report.Load()
-		if report.Role == RoleFollower && accept(report, progress[id]) && (best == raft.None || progress[id].Match > progress[best].Match) {
+		if report.Role == RoleFollower && accept(id, report, progress[id]) && (best == raft.None || progress[id].Match > progress[best].Match) {
 			best = id
 		}
 	}
@@ -89,15 +91,29 @@ func (l *loop) transferLeadership() error {
 	if l.leadership == nil || l.isGrowing() {
 		return nil
 	}
-	successor := l.selectSuccessor(func(report *Report, _ tracker.Progress) bool { return report.Unfit == "" })
+	successor := l.selectSuccessor(func(_ uint64, report *Report, _ tracker.Progress) bool { return report.Unfit == "" })
 	if successor == raft.None {
-		successor = l.selectSuccessor(func(*Report, tracker.Progress) bool { return true })
+		successor = l.selectSuccessor(func(uint64, *Report, tracker.Progress) bool { return true })
 	}
 	if successor != raft.None {
-		l.stopBatching()
-		l.raft.TransferLeader(successor)
+		l.startTransfer(successor)
 	}
 	return nil
+}
+
+func (l *loop) startTransfer(successor uint64) {
+	if l.leadership.firstTransferAt.IsZero() {
+		l.leadership.firstTransferAt = time.Now()
+	}
+	l.stopBatching()
+	l.raft.TransferLeader(successor)
+}
+
+// delaysProposals reports whether the successor still has time to catch up. Raft drops a proposal
+// during a transfer, which ends the term, and the election that follows may choose the other follower.
+func (l *loop) delaysProposals() bool {
+	startedAt := l.leadership.firstTransferAt
+	return !startedAt.IsZero() && time.Since(startedAt) < l.node.getElectionTimeout() && l.raft.BasicStatus().LeadTransferee != raft.None
 }
 
 // tickLeadership hands over if the node is ineligible, and checks its speed.
@@ -106,13 +122,15 @@ func (l *loop) tickLeadership() {
 		return
 	}
 	if l.ineligibility != "" && l.raft.BasicStatus().LeadTransferee == raft.None {
-		successor := l.selectSuccessor(func(report *Report, progress tracker.Progress) bool {
-			return report.Unfit == "" && progress.State == tracker.StateReplicate && progress.Match+promotionLagEntries >= l.log.getLastID().Index
+		// The other follower may be slower still.
+		preferred := l.node.peers[l.leadership.preferredSuccessor]
+		acceptsAny := l.ineligibility != IneligibleSlow || preferred == nil || !preferred.report.Load().isEligibleFollower()
+		successor := l.selectSuccessor(func(id uint64, report *Report, progress tracker.Progress) bool {
+			return (acceptsAny || id == preferred.id) && report.Unfit == "" && progress.State == tracker.StateReplicate && progress.Match+promotionLagEntries >= l.log.getLastID().Index
 		})
 		if successor != raft.None {
 			l.node.logger.Warn("handing the leadership over", "reason", l.ineligibility, "successor", successor)
-			l.stopBatching()
-			l.raft.TransferLeader(successor)
+			l.startTransfer(successor)
 		}
 	}
 	l.checkSpeed()

@@ -49,6 +49,7 @@ type cluster struct {
 	lostAnswerCount atomic.Int32
 	// limiters bound the bytes that each node writes to the connections that it opens.
 	limiters [NodeCount + 1]atomic.Pointer[rate.Limiter]
+	meters   [NodeCount + 1]fakeMeter
 }
 
 type machine struct {
@@ -118,7 +119,8 @@ func (c *cluster) start(id uint64) {
 		Membership: membership, MembershipPath: member.membershipPath, StoreDirectory: "/store", Directory: "/raft",
 		Store:    store.Options{FS: files, Logger: logger, Clock: c.clock, SegmentBytes: testSegmentBytes, MemTableBytes: 1 << 20, CacheBytes: 1 << 20},
 		Listener: member.socket.Attach(), MaxLogBytes: c.maxLogBytes, TickInterval: cmp.Or(c.tickInterval, testTickInterval),
-		Dial: func(ctx context.Context, _, address string) (net.Conn, error) { return c.dial(ctx, id, address) },
+		CPUMeter: &c.meters[id],
+		Dial:     func(ctx context.Context, _, address string) (net.Conn, error) { return c.dial(ctx, id, address) },
 		Lead: func(ctx context.Context, database *store.Store) error {
 			c.mutex.Lock()
 			member.leaderStore = database

@@ -30,8 +30,12 @@ type leadership struct {
 	isServing bool
 	// database is nil until the services have started.
 	database *store.Store
-	speed    commitSpeed
+	speed    leaderSpeed
 	batch    appendBatch
+	// preferredSuccessor is 0, or the follower that was measured to be faster.
+	preferredSuccessor uint64
+	// firstTransferAt is zero until the leader has asked a follower to take over.
+	firstTransferAt time.Time
 	// pendingWrites are finished, in order, as their entries are applied.
 	pendingWrites []pendingWrite
 	// pendingReads wait for the heartbeat round with number readRound.

@@ -115,7 +115,10 @@ func (l *loop) run() (err error) {
 		var readsDue, hedgeDue <-chan time.Time
 		if current := l.leadership; current != nil {
 			hedgeDue = current.scheduleHedge(l.node.options.TickInterval)
-			switch proposals = current.proposals; {
+			if !l.delaysProposals() {
+				proposals = current.proposals
+			}
+			switch {
 			case len(current.pendingReads) > 0:
 			case len(current.waitingReads) > 0:
 				readsDue = current.readTimer.C
@@ -391,6 +394,7 @@ func (l *loop) updateLeadership() error {
 	}
 	if isLeader && l.leadership == nil {
 		l.leadership = newLeadership(l.node.ctx, status.GetTerm())
+		l.leadership.speed.shortage.startWindow(time.Now(), l.node.options.CPUMeter.ReadUsage())
 		return l.recordSuspectedLoss()
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/vostok/internal/governor"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/store"
 )
@@ -53,6 +54,8 @@ type Options struct {
 	MaxLogBytes int64
 	// TickInterval is the heartbeat interval, and a tenth of the election timeout.
 	TickInterval time.Duration
+	// CPUMeter lets a leader that is short of CPU time hand over. The default is a governor.Meter.
+	CPUMeter CPUMeter
 
 	// Lead runs the relay's services on database until ctx ends, which it does
 	// when the node stops being the leader. Calls never overlap. If it returns
@@ -152,6 +155,9 @@ func (o *Options) applyDefaults() {
 	o.Store = o.Store.ApplyDefaults()
 	o.MaxLogBytes = cmp.Or(o.MaxLogBytes, DefaultMaxLogBytes)
 	o.TickInterval = cmp.Or(o.TickInterval, defaultTickInterval)
+	if o.CPUMeter == nil {
+		o.CPUMeter = governor.Meter{}
+	}
 	if o.Dial == nil {
 		o.Dial = new(net.Dialer).DialContext
 	}

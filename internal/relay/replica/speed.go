@@ -42,8 +42,8 @@ const (
 	callStoreProbe    = "store-probe"
 )
 
-// commitSpeed measures a leader's commits.
-type commitSpeed struct {
+// leaderSpeed measures a leader's commits and CPU time.
+type leaderSpeed struct {
 	window speedWindow
 	// slowCount is the number of consecutive slow windows.
 	slowCount   int
@@ -52,6 +52,7 @@ type commitSpeed struct {
 	comparedAt    time.Time
 	comparedTime  time.Duration
 	probeInterval time.Duration
+	shortage      cpuShortage
 }
 
 type speedWindow struct {
@@ -75,8 +76,20 @@ func (w *speedWindow) isSlow(commitTime time.Duration) bool {
 	return commitTime >= slowCommitTime || w.totalTime >= slowWindow/4
 }
 
-// checkSpeed runs at each tick of a leader.
+// checkSpeed runs at each tick of a leader. A symptom of slowness makes it compare the
+// leader with its followers, and a leader that is clearly slower becomes IneligibleSlow.
 func (l *loop) checkSpeed() {
+	l.checkCommitTime()
+	l.checkCPUShortage()
+}
+
+// markSlow makes the leader hand over, preferably to successor unless that is 0. details are for the log.
+func (l *loop) markSlow(successor uint64, details ...any) {
+	l.node.logger.Warn("giving up the leadership", append([]any{"reason", IneligibleSlow}, details...)...)
+	l.slowUntil, l.ineligibility, l.leadership.preferredSuccessor = time.Now().Add(slowPenalty), IneligibleSlow, successor
+}
+
+func (l *loop) checkCommitTime() {
 	current, speed := l.leadership, &l.leadership.speed
 	window := speed.window
 	if time.Since(window.start) < slowWindow {
@@ -98,7 +111,7 @@ func (l *loop) checkSpeed() {
 	speed.isComparing = true
 	l.node.goroutines.Go(func() {
 		probeTime, err := l.node.probeFollowers(current.ctx, window.byteCount/window.commitCount)
-		// A leader that lacks CPU time is overloaded, as its successor would be.
+		// A lack of CPU time is for checkCPUShortage to judge.
 		ownTime := commitTime - wakeUpsPerCommit*measureWakeUpDelay()
 		_ = l.node.enqueue(l.node.ctx, func(l *loop) error { // It fails only if the node has stopped.
 			if speed.isComparing = false; err != nil || l.leadership != current || speed.slowCount == 0 {
@@ -109,8 +122,7 @@ func (l *loop) checkSpeed() {
 				l.node.logger.Debug("commits are slow, but the followers are not much faster", "commit_time", commitTime, "own_time", ownTime, "commit_time_of_followers", probeTime)
 				return nil
 			}
-			l.node.logger.Warn("giving up the leadership", "reason", IneligibleSlow, "commit_time", commitTime, "commit_time_of_followers", probeTime)
-			l.slowUntil, l.ineligibility = time.Now().Add(slowPenalty), IneligibleSlow
+			l.markSlow(0, "commit_time", commitTime, "commit_time_of_followers", probeTime)
 			l.node.isSlow.Store(true)
 			l.node.goroutines.Go(l.node.waitUntilFast)
 			// A transfer would wait for the entries that are on their way.
@@ -168,7 +180,7 @@ func computeMedian(samples []time.Duration) time.Duration {
 func (n *Node) probeFollowers(ctx context.Context, byteCount int) (probeTime time.Duration, err error) {
 	err = errors.New("no follower is fit to lead")
 	for _, id := range n.ListPeers() {
-		if report := n.peers[id].report.Load(); err != nil && report.Role == RoleFollower && report.Unfit == "" {
+		if err != nil && n.peers[id].report.Load().isEligibleFollower() {
 			err = n.Call(ctx, id, callMeasureCommit, probeRequest{getThirdNode(n.id, id), min(byteCount, maxProbeBytes)}, &probeTime)
 		}
 	}
