@@ -1,0 +1,39 @@
+# A leader that is short of CPU time
+
+## Problem
+
+In the [surge on 500 machines](thousand-machines.md), an election chose a node with 49% of its time stolen. It led for 17 minutes with 1.3 cores,
+beside two followers that were 90% idle, and 20,338 updates were late. The rule for [slow leaders](damage.md#slow-leaders) ignored it on purpose:
+an earlier version had made an overloaded leader hand over to an equal node, because an idle follower always commits faster.
+
+## Telling a slow node from overload
+
+| Option | Verdict |
+|---|---|
+| Compare commit times, or the nodes' utilization | An idle follower wins both under plain overload. That had failed before. |
+| Read steal time, pressure and the cgroup's quota | Not built. Each covers one cause, and an idle node shows little of what it would get under load. |
+| Try each node in turn | Not built. A change of leader drops all connections, at the worst time. |
+| **Every node keeps the same number of threads busy for 0.5 s, and reports the CPU time that its process got** | Chosen. The threads only fill idle time, so a saturated leader and an idle follower measure the same quantity. |
+
+Some kernels count stolen time as the process's own, so the share of steal in `/proc/stat` caps the result. No machine here could be made to steal, so
+only the arithmetic of that cap is tested. Cores of different speed are not compared.
+
+With the figures of the failed run, the leader could get about 1.8 cores and a follower 3.4. The required factor is therefore 1.5, and not the 3 of
+the commit times. Four more wins than losses, 5 s apart, keep a burst from causing a handover, and the penalty of 5 minutes allows at most two handovers in that time.
+
+The measurement costs CPU time, so it needs a symptom, backs off to once a minute, and uses at most four threads per core that the leader has used.
+A follower with too few cores to win answers without measuring, which is the case under plain overload.
+
+## What failed
+
+| First version | Result |
+|---|---|
+| The symptom is a mean wait of 0.5 ms for a processor | A saturated leader had 0.35 to 0.56 ms, because [admission](overload-collapse.md) keeps the run queue short. The mean number of waiting goroutines was 3 to 8, and the threshold is now 0.5. |
+| The leader must use 60% of its capacity | On four cores beside six busy processes it used 57 to 81%, since one goroutine commits. It is now 40%. |
+| Raft's transfer, as for a full disk | Under load the next proposal was dropped before the successor had caught up. That ended the term, and an ordinary election followed after 0.7 s, which the lowest number wins. Proposals now wait for up to 1 s, and the transfer took 24 ms. |
+
+## Measurements
+
+`BenchmarkStarvedLeader`, in chat messages per second, with one core per node on a shared machine. Each row is one run.
+
+RESULTS
