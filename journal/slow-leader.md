@@ -21,8 +21,9 @@ only the arithmetic of that cap is tested. Cores of different speed are not comp
 With the figures of the failed run, the leader could get about 1.8 cores and a follower 3.4. The required factor is therefore 1.5, and not the 3 of
 the commit times. Four more wins than losses, 5 s apart, keep a burst from causing a handover, and the penalty of 5 minutes allows at most two handovers in that time.
 
-The measurement costs CPU time, so it needs a symptom, backs off to once a minute, and uses at most four threads per core that the leader has used.
+The measurement costs CPU time, so it needs a symptom, backs off to once in 2 minutes, and uses at most four threads per core that the leader has used.
 A follower with too few cores to win answers without measuring, which is the case under plain overload.
+With a backoff of one minute, it took 2.6% of the relays' CPU time in `scenarios/surge-leader-kill` on a machine with a load of 300, where every leader was starved. No leader handed over there.
 
 ## What failed
 
@@ -36,4 +37,13 @@ A follower with too few cores to win answers without measuring, which is the cas
 
 `BenchmarkStarvedLeader`, in chat messages per second, with one core per node on a shared machine. Each row is one run.
 
-RESULTS
+| Busy processes on the leader's core | Before | Starved | Handover after | Afterwards |
+|---|---|---|---|---|
+| 1 | 10,600 | 4,600 | 32 s | 10,100 |
+| 4, with the first symptom | 9,200 | 3,200 | 26 s | 7,400 |
+
+A second model tested it for half an hour on real processes. Of 6.6 million confirmed mails none was lost or repeated, with 17 kills or pauses within 0.3 s of a handover. Equal nodes,
+three starved nodes, an unsaturated leader and bursts of 10 s caused none. A starved leader handed over after 25 to 59 s, always to the fastest node, and twice after over 100 s
+while the shared disk stalled. The slowest of 96 senders then waited 4 to 5 s.
+
+**Not shown:** a handover between nodes of several cores. On the shared machine, followers with two or four cores got little more than one, as did plain busy threads, so the leader stayed.

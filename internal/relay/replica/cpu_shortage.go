@@ -25,7 +25,7 @@ const (
 	// leader, and loses one for any other. It takes over at handoverScore, since that drops all connections.
 	capacityFactor, handoverScore = 1.5, 4
 	// While no follower has a point, the windows between measurements double up to maxSkippedWindows.
-	maxSkippedWindows = 12
+	maxSkippedWindows = 24
 
 	callMeasureCapacity = "measure-capacity"
 )

@@ -106,7 +106,7 @@ func TestOnlyALastingAndClearDifferenceCausesAHandover(t *testing.T) {
 		"one faster follower":    {saturated, []capacities{thirdIsFaster}, 3, handoverScore},
 		"two faster followers":   {saturated, []capacities{{0, 1, 3, 2}}, 2, handoverScore},
 		"one odd measurement":    {saturated, append(slices.Repeat([]capacities{thirdIsFaster}, handoverScore-1), equal), 3, handoverScore + 2},
-		"equal nodes":            {saturated, []capacities{equal}, 0, 60},
+		"equal nodes":            {saturated, []capacities{equal}, 0, 35},
 		"small difference":       {saturated, []capacities{{0, 1, 1.4, 1.4}}, 0, 60},
 		"failing followers":      {saturated, []capacities{{0, 1, 0, 0}}, 0, 60},
 		"failing leader":         {saturated, []capacities{{}}, 0, 60},

@@ -26,7 +26,7 @@
 //     old disk causes one election.
 //   - If the leader's commits are slow for 3 s and the followers are three times as fast, it
 //     steps down for 5 minutes, and refuses users while it is slow.
-//   - It steps down likewise, but keeps its users, if it is short of CPU time for about 25 s and a follower
+//   - It steps down likewise, but still accepts users, if it is short of CPU time for about 25 s and a follower
 //     can get 1.5 times as much. The nodes measure that with half a second of busy threads.
 //   - A copy of node 1 from during the growth waits for a peer, and then copies that peer's
 //     store.
