@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -92,13 +93,16 @@ func TestThreeNodesShareAndRenewAnACMECertificate(t *testing.T) {
 	go passToFollower(challenges, &running)
 
 	waitForSerial := func(previous string) (serial string) {
-		relays.WaitUntil("all running nodes serve one new certificate", func() bool {
+		// The nodes share one process, so the stop of a leader during a renewal delays its successor.
+		testutil.WaitUntil(t, renewalBackoff+time.Minute, 20*time.Millisecond, func() error {
 			var serials []string
 			for _, node := range *running.Load() {
 				serials = append(serials, fetchSerialAt(node.Addr(network.IMAP), authority.roots))
 			}
-			serial = serials[0]
-			return serial != "" && serial != previous && len(slices.Compact(serials)) == 1
+			if serial = serials[0]; serial == "" || serial == previous || len(slices.Compact(slices.Clone(serials))) != 1 {
+				return fmt.Errorf("the running nodes serve the certificates %q, expected one other than %q", serials, previous)
+			}
+			return nil
 		})
 		return serial
 	}

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -48,6 +49,9 @@ func startResolver(t *testing.T) string {
 	return socket.Addr().String()
 }
 
+// renewalBackoff is how long certmagic starts no renewal for a domain after an interrupted one, in all relays of a process.
+const renewalBackoff = time.Minute
+
 // acmeAuthority is Pebble, the test authority of Let's Encrypt. It validates the
 // challenges for real.
 type acmeAuthority struct {
@@ -66,8 +70,7 @@ func startAuthority(t *testing.T, validity time.Duration, challengePort int) acm
 	validator := va.New(logger, 0, challengePort, false, startResolver(t), database)
 	frontEnd := wfe.New(logger, database, validator, issuer, []string{"pebble.test"}, false, false, 0, 0)
 	// Without renewal information (RFC 9773), a renewal starts after two thirds of
-	// the validity instead of at random. One that a test interrupts would delay
-	// the next by a minute, in all relays of this process.
+	// the validity instead of at random, so that a test seldom interrupts one.
 	mux := http.NewServeMux()
 	handler := frontEnd.Handler()
 	mux.Handle("/", handler)
@@ -153,6 +156,16 @@ func TestACMECertificateServesAllPortsAndSurvivesRestart(t *testing.T) {
 
 func TestACMECertificateIsRenewed(t *testing.T) {
 	testutil.SkipIfShort(t)
+	// A renewal that the end of another test has interrupted would delay this one by renewalBackoff.
+	const childVariable = "VOSTOK_TEST_CHILD"
+	if os.Getenv(childVariable) == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1")
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		require.Contains(t, string(output), "--- PASS: "+t.Name())
+		return
+	}
 	test := startACMETest(t, 6*time.Second)
 	test.waitForNewSerial(test.waitForNewSerial(""))
 }
