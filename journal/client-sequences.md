@@ -12,7 +12,7 @@ of its timeout selected its mode.
 | `PlanRepair` | `ApplyChat` returns the sender's earlier row, and `engine` passes it to `move`. |
 | `IsListHiddenFromSender`, `QueueContactChanges` | They needed nothing from above, and moved down. |
 | `ListUnreached` | `locate` imports `move`, which never imported it. |
-| The context value for "has fetched" | An argument, in the three places that read it |
+| The context value for "has fetched" | An argument |
 | The timeout as the mode | `refreshPurpose` |
 | The context value for a local watch | A property of the simulation's network |
 
@@ -30,7 +30,7 @@ known: if both submissions of a `Join` fail, it logs two lines instead of one.
 
 | Before | After |
 |---|---|
-| `sighting` | `LastSeen` |
+| `sighting`, `voucher` | `LastSeen`, `authenticatingRelay` |
 | `census`, `Unfitness`, `Keeper`, `Book`, `Facts`, `pass` | `AccountCounts`, `Ineligibility`, `Manager`, `ContactIndex`, `OwnRelays`, `reconciliation` |
 | `claim` of an automatic move; of a download | candidate; lock |
 | `clock.Mark` | `clock.Reading` |

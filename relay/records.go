@@ -23,7 +23,7 @@ func (c *Config) listRecordRelays(relays *network.Network) []string {
 func (s *Server) buildRecordService(ctx context.Context, set *services) error {
 	set.records = records.New(records.Options{
 		Domain: s.config.Domain, Store: s.store, Slots: set.moveSlots, Peers: set.peers, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,
-		VoucherQuotaBytes: s.config.Records.QuotaBytes, Memory: set.memory,
+		RelayQuotaBytes: s.config.Records.QuotaBytes, Memory: set.memory,
 		IdentifyClient: func(ctx context.Context) (client records.Client) {
 			client.Name, client.IsNewAccount = admission.DescribeClient(ctx)
 			return client

@@ -55,11 +55,11 @@ type RecordOperation struct {
 	// IgnoresUnchanged lets a read with KnownSequence give the same result for an equal record as for none,
 	// which needs no verification. No device can set it.
 	IgnoresUnchanged bool `json:"-"`
-	// MustNotGrow and IsFromNewAccount are set by the relay that vouches for a write.
+	// MustNotGrow and IsFromNewAccount are set by the relay that has authenticated the writer.
 	// The first admits it only if it replaces a record that is at least as large.
 	MustNotGrow      bool `json:"must_not_grow,omitempty"`
 	IsFromNewAccount bool `json:"new_account,omitempty"`
-	// IsVerified means that the relay which vouches for Write has verified its signature. No device can set it.
+	// IsVerified means that the relay which has authenticated the writer of Write has verified its signature. No device can set it.
 	IsVerified bool `json:"-"`
 	// IsLookup marks the read of a contact's record. An exchange of only such reads
 	// waits up to a second, to be mixed with those of other accounts.

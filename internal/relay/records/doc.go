@@ -1,8 +1,8 @@
 // Package records stores signed records, and carries its accounts' operations
 // to the record stores of other relays.
 //
-// Keys cost nothing to make, so every write is charged to a voucher: the relay
-// that authenticated the writer. [Service.Exchange] is the voucher's side and
+// Keys cost nothing to make, so every write is charged to its authenticating relay: the one
+// that authenticated the writer. [Service.Exchange] is the authenticating relay's side and
 // [Service.Apply] the store's. Operations on one key are linearizable.
 //
 // # Operations

@@ -27,7 +27,7 @@ const (
 )
 
 // Exchange runs the validated operations of an account, each on the relay that
-// it names, and vouches for the writes. Other relays do not learn the account.
+// it names, and is the authenticating relay of the writes. Other relays do not learn the account.
 func (s *Service) Exchange(ctx context.Context, owner address.Address, operations []api.RecordOperation) ([]api.RecordResult, error) {
 	writtenBytes, err := s.admitOperations(owner, operations)
 	if err != nil {

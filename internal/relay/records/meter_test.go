@@ -44,7 +44,7 @@ func TestLargeResultsNeedMemoryFromTheBudget(t *testing.T) {
 	service := records.New(records.Options{
 		Slots:  slot.New(clock.System(), ownRelay),
 		Domain: ownRelay, Store: database, Clock: clock.System(), ExpiryClock: clock.System(), Logger: slog.New(slog.DiscardHandler),
-		VoucherQuotaBytes: totalBytes, Memory: memory,
+		RelayQuotaBytes: totalBytes, Memory: memory,
 	})
 	requireStatus := func(operations []api.RecordOperation, expected peer.Status) {
 		t.Helper()

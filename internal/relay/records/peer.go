@@ -70,7 +70,7 @@ func (s *Service) sendExchange(ctx context.Context, domain string, exchange api.
 	return decoded.Results, nil
 }
 
-// ServePeer is the peer.Handler for peer.KindRecords. The sender is the voucher.
+// ServePeer is the peer.Handler for peer.KindRecords. The sender is the authenticating relay.
 func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Response {
 	if request.Length > api.MaxBodySize {
 		return peer.Response{Status: peer.StatusTooLarge, Body: fmt.Appendf(nil, "request exceeds %d bytes", api.MaxBodySize)}

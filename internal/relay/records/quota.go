@@ -77,10 +77,10 @@ func (s *Service) chargeWrites(ctx context.Context, owner address.Address, opera
 }
 
 // checkGrowth refuses a write that makes a record larger when usage, the bytes of its
-// voucher's operator, would exceed their quota. Large records and new accounts can
+// authenticating relay's operator, would exceed their quota. Large records and new accounts can
 // fill only a part of it, so that neither starves the others.
-func (s *Service) checkGrowth(voucher string, usage int64, operation api.RecordOperation) *api.Error {
-	size, limit := int64(countChargedBytes(*operation.Write)), s.options.VoucherQuotaBytes
+func (s *Service) checkGrowth(authenticatingRelay string, usage int64, operation api.RecordOperation) *api.Error {
+	size, limit := int64(countChargedBytes(*operation.Write)), s.options.RelayQuotaBytes
 	if size > maxSmallRecordBytes {
 		limit /= 2
 	} else if operation.IsFromNewAccount {
@@ -89,5 +89,5 @@ func (s *Service) checkGrowth(voucher string, usage int64, operation api.RecordO
 	if usage+size <= limit {
 		return nil
 	}
-	return api.Errorf(api.CodeForbidden, "%s has used %d bytes of its record quota, and this write is admitted up to %d", voucher, usage, limit)
+	return api.Errorf(api.CodeForbidden, "%s has used %d bytes of its record quota, and this write is admitted up to %d", authenticatingRelay, usage, limit)
 }

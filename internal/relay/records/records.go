@@ -25,7 +25,7 @@ import (
 
 const (
 	tableRecords = store.TableRecord + iota // key -> row
-	tableUsage                              // voucher -> bytes
+	tableUsage                              // authenticating relay -> bytes
 	tableTimers
 	tableListings // domain -> whether it is suggested
 )
@@ -60,9 +60,9 @@ type Options struct {
 	// Clock times the limits. ExpiryClock ends the lifetime of a record.
 	Clock, ExpiryClock *clock.Clock
 	Logger             *slog.Logger
-	// VoucherQuotaBytes bounds what one other operator's relays can store here.
+	// RelayQuotaBytes bounds what one other operator's relays can store here.
 	// They can write that much per hour.
-	VoucherQuotaBytes int64
+	RelayQuotaBytes int64
 	// IdentifyClient describes the origin of an account's request.
 	IdentifyClient func(context.Context) Client
 	// Memory, unless nil, is charged for the large requests of other relays.
@@ -79,7 +79,7 @@ type Service struct {
 	timers            *schedule.Schedule
 	accountOperations *ratelimit.Limiter[address.Address]
 	accountBytes      *ratelimit.Limiter[address.Address]
-	voucherBytes      *ratelimit.Limiter[string]
+	relayBytes        *ratelimit.Limiter[string]
 	accountGrowth     *ratelimit.Limiter[address.Address]
 	clientGrowth      *ratelimit.Limiter[string]
 	// directory is nil until OpenDirectory.
@@ -97,7 +97,7 @@ func New(options Options) *Service {
 		options:           options,
 		accountOperations: ratelimit.New[address.Address](options.Clock, accountOperationsPerHour, time.Hour),
 		accountBytes:      ratelimit.New[address.Address](options.Clock, accountBytesPerDay, 24*time.Hour),
-		voucherBytes:      ratelimit.New[string](options.Clock, int(options.VoucherQuotaBytes), time.Hour),
+		relayBytes:        ratelimit.New[string](options.Clock, int(options.RelayQuotaBytes), time.Hour),
 		accountGrowth:     ratelimit.New[address.Address](options.Clock, accountGrowthPerDay, 24*time.Hour),
 		clientGrowth:      ratelimit.New[string](options.Clock, clientGrowthPerDay, 24*time.Hour),
 		waiters:           map[record.Key]*waiter{},
@@ -134,18 +134,18 @@ func (s *Service) Get(ctx context.Context, key record.Key) (*record.Record, erro
 }
 
 // Apply runs validated operations on this relay's store, in order and in one
-// transaction. voucher is the authenticated domain that writes are charged to.
-func (s *Service) Apply(ctx context.Context, voucher string, operations []api.RecordOperation) ([]api.RecordResult, error) {
+// transaction. authenticatingRelay is the authenticated domain that writes are charged to.
+func (s *Service) Apply(ctx context.Context, authenticatingRelay string, operations []api.RecordOperation) ([]api.RecordResult, error) {
 	results := make([]api.RecordResult, len(operations))
 	hasWrites := false
 	isVerified := make([]bool, len(operations))
 	operationCount.Add(len(operations))
 	for index, operation := range operations {
-		if results[index].Error = s.checkOperation(voucher, operation); operation.Write == nil {
+		if results[index].Error = s.checkOperation(authenticatingRelay, operation); operation.Write == nil {
 			readCount.Add(1)
-			results[index].IsWatched = operation.Watch && s.subscriptions.subscribe(voucher, operation.Key)
+			results[index].IsWatched = operation.Watch && s.subscriptions.subscribe(authenticatingRelay, operation.Key)
 		} else if results[index].Error == nil {
-			isVerified[index], results[index].Error = s.verifyBeforeTransaction(ctx, voucher, operation)
+			isVerified[index], results[index].Error = s.verifyBeforeTransaction(ctx, authenticatingRelay, operation)
 		}
 		hasWrites = hasWrites || operation.Write != nil && results[index].Error == nil
 	}
@@ -160,7 +160,7 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 			}
 			stored, err := loadRow(reader, operation.Key)
 			if err == nil && operation.Write != nil {
-				results[index], err = s.writeRecord(tx, voucher, operation, stored, isVerified[index])
+				results[index], err = s.writeRecord(tx, authenticatingRelay, operation, stored, isVerified[index])
 			} else if stored.Sequence > operation.KnownSequence || stored.Sequence == operation.KnownSequence && !operation.IgnoresUnchanged {
 				stored = s.dropForgery(operation.Key, stored)
 				isWatched := results[index].IsWatched
@@ -177,7 +177,7 @@ func (s *Service) Apply(ctx context.Context, voucher string, operations []api.Re
 	if !hasWrites {
 		return results, s.options.Store.View(ctx, func(reader store.Reader) error { return applyOperations(reader, nil) })
 	}
-	err := s.options.Store.UpdateWithin(ctx, s.options.Slots.AddCommit(voucher, voucher != s.options.Domain), func(tx *store.Tx) error { return applyOperations(tx, tx) })
+	err := s.options.Store.UpdateWithin(ctx, s.options.Slots.AddCommit(authenticatingRelay, authenticatingRelay != s.options.Domain), func(tx *store.Tx) error { return applyOperations(tx, tx) })
 	crashpoint.Reach("relay.records.after-write")
 	return results, err
 }
@@ -191,14 +191,14 @@ func buildReadResult(sequence uint64, stored *record.Record, knownSequence uint6
 }
 
 // checkOperation does the checks that need neither a transaction nor the signature.
-func (s *Service) checkOperation(voucher string, operation api.RecordOperation) *api.Error {
+func (s *Service) checkOperation(authenticatingRelay string, operation api.RecordOperation) *api.Error {
 	switch {
 	case operation.Relay != s.options.Domain:
 		return api.Errorf(api.CodeInvalidRequest, "relay is %s, expected %s", operation.Relay, s.options.Domain)
 	case operation.Write == nil:
 		return nil
-	case voucher != s.options.Domain && !s.voucherBytes.Allow(address.GetRegisteredDomain(voucher), countChargedBytes(*operation.Write)):
-		return api.Errorf(api.CodeRateLimited, "%s has written more than %d bytes of records in an hour", voucher, s.options.VoucherQuotaBytes)
+	case authenticatingRelay != s.options.Domain && !s.relayBytes.Allow(address.GetRegisteredDomain(authenticatingRelay), countChargedBytes(*operation.Write)):
+		return api.Errorf(api.CodeRateLimited, "%s has written more than %d bytes of records in an hour", authenticatingRelay, s.options.RelayQuotaBytes)
 	}
 	return nil
 }
@@ -210,7 +210,7 @@ func canReplace(operation api.RecordOperation, stored row) bool {
 }
 
 // writeRecord takes the result of verifyBeforeTransaction as isVerified.
-func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.RecordOperation, stored row, isVerified bool) (api.RecordResult, error) {
+func (s *Service) writeRecord(tx *store.Tx, authenticatingRelay string, operation api.RecordOperation, stored row, isVerified bool) (api.RecordResult, error) {
 	written, now := *operation.Write, s.options.ExpiryClock.Now()
 	if !isVerified && stored.Sequence != 0 { // The key has got a record since.
 		if refusal := s.verifyWrite(operation); refusal != nil {
@@ -223,9 +223,9 @@ func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.Record
 			return api.RecordResult{Record: valid.getRecord(), Error: api.Errorf(api.CodeConflict, "the stored sequence is %d", valid.Sequence)}, nil
 		}
 	}
-	isExempt := voucher == s.options.Domain
-	voucher = address.GetRegisteredDomain(voucher)
-	usage, err := store.GetUint(tx, buildUsageKey(voucher))
+	isExempt := authenticatingRelay == s.options.Domain
+	authenticatingRelay = address.GetRegisteredDomain(authenticatingRelay)
+	usage, err := store.GetUint(tx, buildUsageKey(authenticatingRelay))
 	if err != nil {
 		return api.RecordResult{}, err
 	}
@@ -234,13 +234,13 @@ func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.Record
 	if isLarger && operation.MustNotGrow {
 		return api.RecordResult{Error: api.Errorf(api.CodeRateLimited, "your account or your IP address has added too many bytes of records today")}, nil
 	}
-	if refusal := s.checkGrowth(voucher, int64(usage), operation); isLarger && !isExempt && refusal != nil {
+	if refusal := s.checkGrowth(authenticatingRelay, int64(usage), operation); isLarger && !isExempt && refusal != nil {
 		return api.RecordResult{Error: refusal}, nil
 	}
 	if stored.Sequence == 0 {
 		s.timers.Add(tx, now.Add(timing.RecordLifetime), operation.Key[:])
 	}
-	saveRow(tx, operation.Key, row{Record: written, voucher: voucher, writtenAt: now, isUnverified: !isVerified})
+	saveRow(tx, operation.Key, row{Record: written, authenticatingRelay: authenticatingRelay, writtenAt: now, isUnverified: !isVerified})
 	tx.OnCommit(func() {
 		s.subscriptions.recordWrite(operation.Key)
 		s.notifyWaiters(operation.Key)
@@ -249,14 +249,14 @@ func (s *Service) writeRecord(tx *store.Tx, voucher string, operation api.Record
 	if stored.Sequence != 0 {
 		result.ReplacedBytes = countChargedBytes(stored.Record)
 	}
-	return result, errors.Join(refundRecord(tx, stored), tx.AddUint(buildUsageKey(voucher), int64(countChargedBytes(written))))
+	return result, errors.Join(refundRecord(tx, stored), tx.AddUint(buildUsageKey(authenticatingRelay), int64(countChargedBytes(written))))
 }
 
 func refundRecord(tx *store.Tx, stored row) error {
 	if stored.Sequence == 0 {
 		return nil
 	}
-	return tx.AddUint(buildUsageKey(stored.voucher), -int64(countChargedBytes(stored.Record)))
+	return tx.AddUint(buildUsageKey(stored.authenticatingRelay), -int64(countChargedBytes(stored.Record)))
 }
 
 // expireRecord handles the one timer of a record.

@@ -152,7 +152,7 @@ func TestWaitEndsAtNextWrite(t *testing.T) {
 	}
 }
 
-func TestWriteNeedsConfirmedVoucher(t *testing.T) {
+func TestWriteNeedsConfirmedAuthenticatingRelay(t *testing.T) {
 	f := newFixture(t, relaytest.Options{})
 	// The certificate is valid, but for another domain.
 	body, err := json.Marshal(api.RecordExchange{Operations: []api.RecordOperation{f.buildWrite(recordRelay, 1, nil)}})

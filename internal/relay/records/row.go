@@ -13,10 +13,10 @@ const rowVersion, unverifiedRowVersion = 1, 2
 // row is a stored record. The zero value stands for none.
 type row struct {
 	record.Record
-	// voucher is charged for the record. It is the one of the last write.
-	voucher   string
-	writtenAt time.Time
-	// isUnverified means that only the voucher has verified the signature, or says so.
+	// authenticatingRelay is charged for the record. It is the one of the last write.
+	authenticatingRelay string
+	writtenAt           time.Time
+	// isUnverified means that only the authenticating relay has verified the signature, or says so.
 	isUnverified bool
 }
 
@@ -31,7 +31,9 @@ func countChargedBytes(stored record.Record) int { return len(stored.Ciphertext)
 
 func buildKey(key record.Key) store.Key { return store.NewKey(tableRecords).AppendBytes(key[:]) }
 
-func buildUsageKey(voucher string) store.Key { return store.NewKey(tableUsage).AppendString(voucher) }
+func buildUsageKey(authenticatingRelay string) store.Key {
+	return store.NewKey(tableUsage).AppendString(authenticatingRelay)
+}
 
 func loadRow(reader store.Reader, key record.Key) (row, error) {
 	value, found, err := reader.Get(buildKey(key))
@@ -41,8 +43,8 @@ func loadRow(reader store.Reader, key record.Key) (row, error) {
 	version := store.SelectVersion(value, rowVersion, unverifiedRowVersion)
 	decoder := store.NewDecoder(value, version)
 	stored := row{
-		Record:  record.Record{Sequence: decoder.ReadUint(), Ciphertext: decoder.ReadSharedBytes(), Signature: decoder.ReadSharedBytes()},
-		voucher: decoder.ReadString(), writtenAt: decoder.ReadTime(), isUnverified: version == unverifiedRowVersion,
+		Record:              record.Record{Sequence: decoder.ReadUint(), Ciphertext: decoder.ReadSharedBytes(), Signature: decoder.ReadSharedBytes()},
+		authenticatingRelay: decoder.ReadString(), writtenAt: decoder.ReadTime(), isUnverified: version == unverifiedRowVersion,
 	}
 	return stored, decoder.Finish()
 }
@@ -53,5 +55,5 @@ func saveRow(tx *store.Tx, key record.Key, saved row) {
 		version = unverifiedRowVersion
 	}
 	tx.Set(buildKey(key), store.NewEncoder(version).Grow(countChargedBytes(saved.Record)).
-		PutUint(saved.Sequence).PutBytes(saved.Ciphertext).PutBytes(saved.Signature).PutString(saved.voucher).PutTime(saved.writtenAt).Bytes())
+		PutUint(saved.Sequence).PutBytes(saved.Ciphertext).PutBytes(saved.Signature).PutString(saved.authenticatingRelay).PutTime(saved.writtenAt).Bytes())
 }

@@ -11,8 +11,8 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// A record has several copies, and most are replaced or expire unread. So the voucher verifies it once, and a
-// store takes the voucher's word for the first record of a key, which displaces nothing. The store verifies
+// A record has several copies, and most are replaced or expire unread. So the authenticating relay verifies it once, and a
+// store takes the authenticating relay's word for the first record of a key, which displaces nothing. The store verifies
 // that record before it decides any answer, and a forgery then counts as absent.
 
 // verifiedGenerationSize bounds a verifiedSet to about 2 MiB.
@@ -57,8 +57,8 @@ func (s *Service) verifyWrites(operations []api.RecordOperation) {
 }
 
 // verifyBeforeTransaction returns false, and no refusal, for a write that needs no verification while its key has no record.
-func (s *Service) verifyBeforeTransaction(ctx context.Context, voucher string, operation api.RecordOperation) (isVerified bool, refusal *api.Error) {
-	if operation.IsVerified && voucher == s.options.Domain {
+func (s *Service) verifyBeforeTransaction(ctx context.Context, authenticatingRelay string, operation api.RecordOperation) (isVerified bool, refusal *api.Error) {
+	if operation.IsVerified && authenticatingRelay == s.options.Domain {
 		return true, nil
 	}
 	if operation.IsVerified {

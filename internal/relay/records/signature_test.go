@@ -14,9 +14,9 @@ import (
 	"example.org/vostok/relay/relaytest"
 )
 
-func TestForgeryOfADishonestVoucherDecidesNoAnswer(t *testing.T) {
+func TestForgeryOfADishonestAuthenticatingRelayDecidesNoAnswer(t *testing.T) {
 	f := newFixture(t, relaytest.Options{})
-	voucher := f.NewPeer(0, ownRelay)
+	authenticatingRelay := f.NewPeer(0, ownRelay)
 	// sendForgeries returns the error code of the last one.
 	sendForgeries := func(isVerified bool, sequences ...uint64) api.ErrorCode {
 		t.Helper()
@@ -27,7 +27,7 @@ func TestForgeryOfADishonestVoucherDecidesNoAnswer(t *testing.T) {
 			forged.IsVerified = isVerified
 			operations = append(operations, forged)
 		}
-		response, callErr := voucher.Call(t.Context(), recordRelay, peer.KindRecords, records.EncodeOperations(operations))
+		response, callErr := authenticatingRelay.Call(t.Context(), recordRelay, peer.KindRecords, records.EncodeOperations(operations))
 		results, err := records.DecodeResults(response.Body)
 		if err := cmp.Or(callErr, err); err != nil {
 			t.Fatal(err)
@@ -78,7 +78,7 @@ func TestReadThatIgnoresUnchangedReturnsOnlyANewerRecord(t *testing.T) {
 	require.Equal(t, []api.RecordResult{{}, {}}, results[1:])
 }
 
-func TestFirstRecordThatOnlyItsVoucherHasVerifiedSurvivesARestart(t *testing.T) {
+func TestFirstRecordThatOnlyItsAuthenticatingRelayHasVerifiedSurvivesARestart(t *testing.T) {
 	f := newFixture(t, relaytest.Options{})
 	f.requireResult(f.buildWrite(recordRelay, 5, nil), "", 0)
 	f.Restart(1)
