@@ -70,7 +70,7 @@ type Service struct {
 	timers       *schedule.Schedule
 	retiresFrom  time.Time
 	prefetches   sync.Map // address.Address -> prefetchedMail
-	countCache      countCache
+	countCache   countCache
 	wakeLossScan chan struct{}
 	// These are nil without KeepCopies.
 	copies          account.Copies
