@@ -14,7 +14,9 @@ import (
 // Whenever a process wakes, and after each fsync, the runtime's monitor thread starts to
 // poll every 20 µs. On one processor, where no thread sleeps in order to steal work, a
 // long slack delays little else than that polling. The kernel's default is 50 µs.
-const serialTimerSlack, parallelTimerSlack = 2 * time.Millisecond, 500 * time.Microsecond
+// A slack above the duration of a commit also keeps that thread from handing the processor
+// to another during each fsync; see journal/small-relays.md.
+const serialTimerSlack, parallelTimerSlack = 8 * time.Millisecond, 500 * time.Microsecond
 
 // setTimerSlack sets how late the kernel may end the sleeps of all threads. In a
 // build with cgo it has an effect only with CAP_SYS_NICE.
