@@ -43,6 +43,16 @@ Padding is spaces in the MIME epilogue. The OpenPGP padding packet is newer than
 GnuPG 2.2, and stock relays refuse it outside the encryption. The library writes
 partial packet lengths, so the payload is reframed with a definite length.
 
+## Compression
+
+The locator and the flags had since used up that room. One address took 1,012 to 1,103 bytes, so a second address, or one on a longer domain, gave a
+payload of 1,351 bytes. The test missed that, because its certificate had no notations. DEFLATE undoes the base64: one address on typical domains
+takes about 750 bytes, and five 860. The padded size is now 896, which makes 967 bytes with SEIPD v2. Delta Chat and GnuPG read it in the interoperability tests, and every
+earlier release has the code for it.
+
+The padding cannot be compressed with the rest, since the size of the result would then be unknown. It is a stored block of its own. An unfolded
+`Autocrypt` field would save 30 bytes more, and was left out.
+
 ## Mixed SEIPD versions
 
 Separate chunks for each version can cost one chunk more than ceil(N/200): one GnuPG
