@@ -154,6 +154,13 @@ func (s *Service) forwardBatch(tx *store.Tx, current *state, targets []*target, 
 		s.scheduleRetry(tx, current)
 		return false, nil
 	}
+	// A mailbox that has deleted an update would store it again when the later target drains into it.
+	var firstSliceUID uint32
+	if slices.ContainsFunc(batch, func(message mailbox.Message) bool { return message.IsSlice() }) {
+		if firstSliceUID, err = s.findFirstUnfetchedUID(tx, current.owner); err != nil {
+			return false, err
+		}
+	}
 	var untrackedBytes int64
 	for index, message := range batch {
 		// One slice of each batch is tracked for all, which keeps a long backlog
@@ -162,7 +169,9 @@ func (s *Service) forwardBatch(tx *store.Tx, current *state, targets []*target, 
 		if untrackedBytes += message.Size; !message.IsSlice() || index == len(batch)-1 && hasMore {
 			trackedBytes, untrackedBytes = untrackedBytes, 0
 		}
-		err := s.forwardStored(tx, current, targets, message, trackedBytes, prefetched)
+		if !message.IsSlice() || message.UID >= firstSliceUID {
+			err = s.forwardStored(tx, current, targets, message, trackedBytes, prefetched)
+		}
 		if errors.Is(err, queue.ErrLimited) || errors.Is(err, store.ErrCorrupt) {
 			s.scheduleRetry(tx, current)
 			return errors.Is(err, queue.ErrLimited), nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
@@ -108,11 +109,8 @@ func (s *Service) startRetries(tx *store.Tx, current *state) error {
 		if err != nil {
 			return err
 		}
-		devices, err := s.options.Mailboxes.ListDevices(tx, current.owner)
-		if entry.backlogNext = 1; err != nil {
+		if entry.backlogNext, err = s.findFirstUnfetchedUID(tx, current.owner); err != nil {
 			return err
-		} else if len(devices) > 0 {
-			entry.backlogNext += slices.MinFunc(devices, func(a, b mailbox.Device) int { return cmp.Compare(a.Cursor, b.Cursor) }).Cursor
 		}
 		if entry.backlogEnd, entry.isReplay = status.NextUID, true; now.Sub(entry.retryAt) > retryBackoff.Max {
 			entry.retryCount = 0
@@ -125,6 +123,15 @@ func (s *Service) startRetries(tx *store.Tx, current *state) error {
 		entry.clearSolvedProblem()
 	}
 	return nil
+}
+
+// findFirstUnfetchedUID returns the UID below which every linked device of owner has acknowledged all mail.
+func (s *Service) findFirstUnfetchedUID(reader store.Reader, owner address.Address) (uint32, error) {
+	devices, err := s.options.Mailboxes.ListDevices(reader, owner)
+	if len(devices) == 0 {
+		return 1, err
+	}
+	return slices.MinFunc(devices, func(a, b mailbox.Device) int { return cmp.Compare(a.Cursor, b.Cursor) }).Cursor + 1, err
 }
 
 // clearSolvedProblem ends the problem of a target that has all mail.
