@@ -25,7 +25,7 @@ counts for the first row that matches, so Pebble's row has reads as well as comp
 | **Sum** | 1,206 | 553 | 2,806 | 1,722 | 586 | 2,622 |
 
 Another 1,070 are in no profile. They include the runtime's monitor thread, which `perf` put at 3 to 5% of a small relay. The window had
-1.1 million commits, 4.9 million link requests and 58 million context switches. No row is a tenth of the whole, so no single change comes near the target.
+1.1 million commits, 4.9 million link requests and 58 million context switches. No single cause is above an eighth of the whole, so no single change comes near the target.
 
 ## Method
 
