@@ -156,11 +156,13 @@ func (h *Handler) serveRoute(route Route, writer http.ResponseWriter, request *h
 			output = reservation.Writer(writer, func() { abortConnection(ctx) })
 		}
 	}
-	switch {
+	switch buffered, isTunneled := writer.(*bufferedResponse); {
 	case err != nil:
 		writeRefusal(writer, h.classifyError(request, err))
 	case body == nil:
 		writer.WriteHeader(http.StatusNoContent)
+	case isTunneled:
+		buffered.Buffer = *bytes.NewBuffer(body) // Copying it in parts would allocate over twice its size.
 	default:
 		writer.Header().Set("Content-Type", "application/json")
 		_, _ = output.Write(body) // It fails only if the client is gone.
