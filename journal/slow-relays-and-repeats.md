@@ -67,7 +67,8 @@ commit, or in a closed connection. In virtual time this needed an fsync of 400 m
 ## Smaller causes
 
 - A removal that was saved offline took a target from the earlier drains. When the device restored that address, they forwarded all mail there again. They now keep
-  their targets until the removal is verified. Leaving fetched mail out of every replay would be simpler, but the replay is what outruns a delayed forward along a chain.
+  their targets until the removal is verified. Leaving fetched updates out of every replay (`17a0925b`) is simpler, but the replay is what overtakes a delayed forward along a chain:
+  4 of 4 seeds of `second-move-during-a-delayed-forward.txt` repeated. They are left out only if an earlier target stays.
 - `sync` counted the outage of a former relay from the contact's move, although the update had arrived there later. It showed in 1 of 300 schedules with bursts and slow relays.
 - A sibling that had missed one list of a contact added the newest addresses to an upload that had the missed one. An unrelated change moved the end of
   `siblings-learn-a-move-after-the-release.txt` to just before the release, and 36 of 40 seeds then repeated. The device now tests whether the tags of unknown addresses are that

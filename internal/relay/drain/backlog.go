@@ -154,9 +154,11 @@ func (s *Service) forwardBatch(tx *store.Tx, current *state, targets []*target, 
 		s.scheduleRetry(tx, current)
 		return false, nil
 	}
-	// A mailbox that has deleted an update would store it again when the later target drains into it.
+	// A mailbox that has deleted an update would store it again when the later target drains into it. If no earlier target
+	// stays, all updates go out: their senders would otherwise repeat those whose forward to the former target is delayed.
 	var firstSliceUID uint32
-	if slices.ContainsFunc(batch, func(message mailbox.Message) bool { return message.IsSlice() }) {
+	keepsTarget := slices.ContainsFunc(current.targets, func(entry target) bool { return !entry.hasBacklog() })
+	if keepsTarget && slices.ContainsFunc(batch, func(message mailbox.Message) bool { return message.IsSlice() }) {
 		if firstSliceUID, err = s.findFirstUnfetchedUID(tx, current.owner); err != nil {
 			return false, err
 		}

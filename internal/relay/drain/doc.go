@@ -21,8 +21,9 @@
 //     the slice is in that target's backlog, or the updates for its relay are a minute behind.
 //   - An unreadable message delays no other, and is forwarded when it returns. A damaged one is
 //     reported as refused, or skipped if it is a slice.
-//   - A target that is added later gets all stored mail too, except the updates that every
-//     linked device has: after two such changes, at most once in 5 minutes.
+//   - A target that is added later gets all stored mail too: after two such changes, at most
+//     once in 5 minutes. If an earlier target stays, that omits the updates that every linked
+//     device has.
 //   - At most 1,024 messages or 64 MiB are queued per target. The rest waits in the mailbox,
 //     and delays no other target. Each copy beyond the first counts against
 //     limits.recipients_per_hour.
