@@ -81,6 +81,7 @@ func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) 
 			return !slices.ContainsFunc(entry.destinations, func(target destination) bool { return target.isReady(canQueue, now) })
 		})
 	}
+	var unread []store.BlobID
 	// Each transaction sends a bounded part, so that other writers wait for none long.
 	for isFirst := true; isFirst || len(ready) > 0; isFirst = false {
 		count := 0
@@ -88,6 +89,11 @@ func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) 
 			recipientCount += ready[count].recipientCount
 		}
 		if err := s.useBlobs(ctx, ready[:count], func(blobs map[store.BlobID][]byte) error {
+			for _, entry := range ready[:count] {
+				if blobs[entry.blob] == nil {
+					unread = append(unread, entry.blob)
+				}
+			}
 			return s.options.Store.UpdateWithin(store.WithOwner(ctx, t.entry.chargedTo), commitDelay, func(tx *store.Tx) error { return s.commitPart(tx, t, blobs, canQueue) })
 		}); err != nil {
 			return err
@@ -97,8 +103,8 @@ func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) 
 	if t.hasSent {
 		t.outcome.updateCounters()
 		crashpoint.Reach("relay.outbox.after-release")
-	} else if t.outcome.maySend && s.clock.Now().Before(t.leaseEnd) && t.upload.hasReady(t.isOpen, now) {
-		// Otherwise the holder would claim again at once, and no other would get its turn.
+	} else if s.clock.Now().Before(t.leaseEnd) && slices.ContainsFunc(t.upload.groups, func(entry group) bool { return slices.Contains(unread, entry.blob) }) {
+		// Otherwise the holder would claim again at once, and no other would get its turn. A group that a request has added meanwhile is no failure.
 		return errors.New("no group with a ready recipient could be read")
 	}
 	return nil

@@ -46,6 +46,8 @@ type fixture struct {
 	mutex   sync.Mutex
 	records map[recordLocation]record.Record
 	marks   map[string]queue.Ticket
+	// beforeExchange, unless nil, runs once, before the next record operations.
+	beforeExchange func()
 	// epoch is that of every other relay.
 	epoch api.Epoch
 	// isDown is nil while all domains answer.
@@ -125,6 +127,10 @@ func (f *fixture) countDeliveries() int {
 }
 
 func (f *fixture) ExchangeBatch(_ context.Context, operations []api.RecordOperation) []api.RecordResult {
+	var beforeExchange func()
+	if f.synchronize(func() { beforeExchange, f.beforeExchange = f.beforeExchange, nil }); beforeExchange != nil {
+		beforeExchange()
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	results := make([]api.RecordResult, len(operations))
