@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/network"
@@ -35,7 +37,10 @@ type fixture struct {
 
 func newFixture(t *testing.T, options relaytest.Options) *fixture {
 	t.Parallel()
-	relays := relaytest.Start(t, 2, options)
+	// An operation on another relay times out after 5 s, which an fsync on a busy machine can exceed.
+	disks := []vfs.FS{vfs.NewMem(), vfs.NewMem()}
+	options.ConfigureOptions = func(index int, relayOptions *relay.Options) { relayOptions.FS = disks[index] }
+	relays := relaytest.Start(t, len(disks), options)
 	return &fixture{relays, t, relays.CreateAccount(0), record.NewSigner([32]byte{1})}
 }
 
@@ -76,6 +81,8 @@ func TestCompareAndSwapOnOwnAndOtherRelay(t *testing.T) {
 		f.Restart(0) // The relay gets a new secret, which its peer has to fetch.
 		f.requireResult(f.buildWrite(domain, 9, nil), "", 0)
 		f.Restart(index)
+		// The read replaces the closed connections. A write on one would be resent, and its conflict would then be ambiguous.
+		f.requireResult(read, "", 9)
 		f.requireResult(first, api.CodeConflict, 9)
 		forged := f.buildWrite(domain, 10, nil)
 		forged.Write.Sequence++
