@@ -8,10 +8,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -194,7 +196,43 @@ func writeRecords(f *floodRun) {
 			}
 		}
 	})
-	f.checks = append(f.checks, func() error { return writeRecord(f.sources[honestSource], generateLogin(targetDomain), 1000) })
+	f.checks = append(f.checks, func() error {
+		// "unavailable" means that no answer came within 5 s. Only a stall of the machine's disk excuses that.
+		for {
+			stopProbe := startSyncProbe(f.t)
+			err := writeRecord(f.sources[honestSource], generateLogin(targetDomain), 1000)
+			if longestSync := stopProbe(); !api.HasCode(err, api.CodeUnavailable) || longestSync < time.Second || f.ctx.Err() != nil {
+				return err
+			}
+		}
+	})
+}
+
+// startSyncProbe repeats a small write and its fsync until stop, which returns the longest that one took.
+func startSyncProbe(t testing.TB) (stop func() time.Duration) {
+	path := filepath.Join(t.TempDir(), "probe")
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan time.Duration, 1)
+	go func() {
+		var longest time.Duration
+		for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+			start := time.Now()
+			file, err := os.Create(path)
+			if err == nil {
+				_, err = file.WriteString("probe")
+				err = errors.Join(err, file.Sync(), file.Close())
+			}
+			if longest = max(longest, time.Since(start)); err != nil {
+				t.Errorf("probe the disk: %v", err)
+				break
+			}
+		}
+		result <- longest
+	}()
+	return func() time.Duration {
+		cancel()
+		return <-result
+	}
 }
 
 // pauseAfterRefusal stands for a round trip. Without one, the flood's own process
