@@ -35,6 +35,19 @@ It hashes the registered domain, or subdomains would give free attempts.
 | Link frames | 304,049 | 231,702 |
 | Polls in the release | 7,767 | 3,074 |
 
+`scenarios/flood` with the seed 7303, in three alternating pairs of 93587952 and 8c47f8fc on 32 otherwise unused cores. All passed.
+
+| | Random | Shared |
+|---|---|---|
+| Deliveries per relay CPU-second | 7,422; 8,672; 7,041 | 9,866; 6,190; 7,545 |
+| Seconds for which the host delayed the cores | 14; 4; 304 | 6; 1,018; 214 |
+| Commits | 38,430; 37,591; 37,922 | 20,008; 19,962; 17,970 |
+| Context switches, thousands | 1,818; 1,775; 1,879 | 1,229; 1,672; 1,501 |
+| Chat p99, s | 1.0; 2.4; 4.8 | 0.09; 26.8; 25.8 |
+
+The commits halve in every run. **The medians of the speed differ by only 2%,** which is inside the spread: the host's delays decide them. The undisturbed run is 14% and 33% faster than the two undisturbed
+ones before. The two disturbed runs had a far worse chat p99 than the disturbed one before, and we have not found out whether the busier record relays cause that.
+
 **The simulator's population changed with the product,** because it models the accounts that the product has created. With up to 13 relays it draws the same relays as before.
 **That is the best case:** every mover signed up on the closing relay, with this release, while the list did not change. Accounts of earlier releases and users who have moved in keep other record relays, and gain nothing.
 
