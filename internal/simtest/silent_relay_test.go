@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.org/vostok/internal/relay/counter"
 )
 
 // Run's steps hold locks that a move needs, and must not keep them while they wait for the silent relay.
@@ -40,6 +42,26 @@ func TestRunningDeviceLeavesASilentRelayQuickly(t *testing.T) {
 		mean := time.Duration(totalDuration.Load()) / time.Duration(2*len(delays))
 		if t.Logf("a move took %v on average", mean); mean > maxMeanDuration {
 			t.Errorf("that exceeds %v", maxMeanDuration)
+		}
+	}})
+}
+
+// The relay that alice has moved to dies during the hold. Her next move takes over once the failover is due.
+func TestFailoverAfterALostHolderAsksAboutFewContacts(t *testing.T) {
+	const contactCount = 40
+	setup := "settings final_phase=15m\nrelay old\nrelay dying\nrelay new\nrelay r1\nrelay r2\nrelay r3\nuser alice old offline\n"
+	for index := range contactCount {
+		setup += fmt.Sprintf("user u%d r1 offline\ncontacts alice u%[1]d\n", index)
+	}
+	RunText(t, setup+"0s move alice dying\n5m destroy dying\n", Options{Script: func(w *World) {
+		time.Sleep(18 * time.Minute)
+		before := counter.GetAll()
+		requireNoError(w.Do("move alice new"))
+		queryCount := counter.GetAll()["queries_received"] - before["queries_received"]
+		time.Sleep(2 * time.Minute)
+		storedCount := counter.GetAll()["stored_messages"] - before["stored_messages"]
+		if queryCount == 0 || queryCount > contactCount/2 || storedCount < contactCount {
+			t.Errorf("the move has asked about %d IDs and delivered %d updates, expected 1 to %d and %d", queryCount, storedCount, contactCount/2, contactCount)
 		}
 	}})
 }

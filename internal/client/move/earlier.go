@@ -12,6 +12,10 @@ import (
 	"example.org/vostok/internal/format/cert"
 )
 
+// firstFailoverQuestionCount questions precede the others, because a holder that has failed before the release has reached
+// nobody. Each costs the contact's relay a read from disk, and all users of that holder ask within minutes.
+const firstFailoverQuestionCount = 16
+
 // findReachedContacts maps a contact to true if their mailbox has an ID of questions, and otherwise to false
 // if their relay has found one absent. After a failure it has no entry.
 func (p *reconciliation) findReachedContacts(ctx context.Context, questions []announce.Question) map[cert.Fingerprint]bool {
@@ -33,7 +37,15 @@ func (p *reconciliation) findReachedContacts(ctx context.Context, questions []an
 // they had delivered it. It reports whether a further reconciliation has to check that.
 func (p *reconciliation) endHoldAfterLostBurst(ctx context.Context) (needsCheck bool) {
 	questions, needsCheck := p.evidence.ListFailoverQuestions(p.account, p.assessment, p.answers, account.NewDeliveryKey(p.Identity), p.GetTimers(), p.getTime())
-	if len(questions) > 0 && slices.Contains(slices.Collect(maps.Values(p.findReachedContacts(ctx, questions))), false) {
+	isAnyAbsent := func(part []announce.Question) bool {
+		return len(part) > 0 && slices.Contains(slices.Collect(maps.Values(p.findReachedContacts(ctx, part))), false)
+	}
+	// The questions about one contact are adjacent, and only decide together.
+	count := min(len(questions), firstFailoverQuestionCount)
+	for count < len(questions) && questions[count].Contact == questions[count-1].Contact {
+		count++
+	}
+	if isAnyAbsent(questions[:count]) || isAnyAbsent(questions[count:]) {
 		p.releasesNow = true
 		p.applyHold()
 	}
