@@ -24,6 +24,9 @@ func (c *Checker) checkLateFetches(owner *user) {
 		return
 	}
 	mail, final := listReceivedMail(owner), owner.getFinalList()
+	if len(c.listRemaining(final.relays, final.at)) == 0 {
+		return // The new relay was removed between the sign-up and the save, so no current mailbox exists.
+	}
 	firstReads, isChecked := map[uint64]time.Duration{}, map[uint64]bool{}
 	for _, entry := range mail {
 		firstReads[entry.message] = min(cmp.Or(firstReads[entry.message], forever), entry.at)

@@ -61,3 +61,8 @@ with her device still off. The checker counted her second move only from its pub
 had no path: she had no address left, and the sender sends it again once she has one. A drain now counts as a path only if no saved list would lose the mail
 (`TestDrainMayLeadToAListThatIsOnlySaved`, `contact-returns-to-a-closing-relay.txt`). The same schedule without the crash had always passed.
 A second reader (a model) accepted the rule, and noted that it is wider than this case: it also excuses a delay until that relay's loss if the device never redirected the drain.
+
+## A new relay that dies between the sign-up and the save
+
+`forwarding` skips a user whose relay has lost data since the first save. It demanded a forward to a relay that had been destroyed 2 s before that save, although no mailbox
+existed there (`new-relay-dies-before-the-save.txt`). The devices read the mail in the old mailbox.
