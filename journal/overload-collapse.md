@@ -65,6 +65,8 @@ runs of each, three of them alternating, at a load of 70 to 340, timed both ways
 | Before | 3.0, 3.1, 4.9, 5.1, 6.0 | 2.0, 2.0, 2.2, 4.7, 13.0 | 0.67 to 1.11 |
 | After | 1.2, 1.3, 1.5, 1.9, 2.1 | 0.15, 0.20, 0.29, 0.52, 14.2 | 0.79 to 1.06 |
 
+Three more runs at `068a9dda` gave 0.18, 0.28 and 0.48 s by message.
+
 **Not solved:** in the first seconds, 1,320 newcomers pass through 60 slots of the reserve, and most are replaced before their handshake. That counts as their
 turn, so 4 to 9 of the 36 quiet messages of those seconds wait for 2 minutes. The run with 14.2 s probably met that after the warm-up. A default relay has a reserve of over 1,000.
 

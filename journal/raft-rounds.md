@@ -28,3 +28,8 @@ The same commit sends a report of mere progress once a second instead of four ti
 | After | 882, 1,035 | 444, 570 |
 
 The benchmark's wall time, which is mostly its clients' sleeps, rose by 11 to 26%. Timing the commits themselves, in three alternating runs of 1,500, gave medians of 614, 660 and 588 µs without batching, and 708, 567 and 684 µs with it. The 99th percentiles were 1.2 to 1.4 ms, and 1.1 to 1.7 ms. A round no longer takes the faster of two fsyncs, so a follower's stall can add up to 20 ms.
+
+## Applying in batches, again
+
+In profiles of each large relay's third node in `scenarios/surge-leader-kill`, with 16 CPU-seconds in all, applying took 4.1%, and writing the log 9.1%. Of the 4.1%, 2.9 were inserts into the
+memtable, which a larger batch does not save. So it was again not built.

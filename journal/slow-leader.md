@@ -41,9 +41,15 @@ With a backoff of one minute, it took 2.6% of the relays' CPU time in `scenarios
 |---|---|---|---|---|
 | 1 | 10,600 | 4,600 | 32 s | 10,100 |
 | 4, with the first symptom | 9,200 | 3,200 | 26 s | 7,400 |
+| 1, at `068a9dda` | 8,300 | 5,200 | 32 s | 8,700 |
+| 0, at `068a9dda` | 9,900 | 8,600 | None in 120 s | 7,400 |
+| 12, with four cores per node, at `068a9dda` | 8,700 | 4,900 | 109 s | 7,700 |
+
+No run of `BenchmarkSaturation` had an election at that commit. Its movers kept 0.37, 0.67, 0.69, 0.74 and 1.22 of their peak, at a load of 50 to 130. In runs between
+those, `cc416306` kept 0.63 and 0.81, and a build without this rule 0.60 and 0.76. That is too noisy to exclude a small cost.
 
 A second model tested it for half an hour on real processes. Of 6.6 million confirmed mails none was lost or repeated, with 17 kills or pauses within 0.3 s of a handover. Equal nodes,
 three starved nodes, an unsaturated leader and bursts of 10 s caused none. A starved leader handed over after 25 to 59 s, always to the fastest node, and twice after over 100 s
 while the shared disk stalled. The slowest of 96 senders then waited 4 to 5 s.
 
-**Not shown:** a handover between nodes of several cores. On the shared machine, followers with two or four cores got little more than one, as did plain busy threads, so the leader stayed.
+With several cores per node, other work on the shared machine left the followers only one or two, as it did for plain busy threads. That made the handover above slow, and prevented it in two other trials.
