@@ -203,8 +203,8 @@ func (e *Evidence) SetHold(a *Account, answers []Answer, isImmediate bool, timer
 			}
 		}
 	}
-	if step := a.Progress.ClockOffset - e.ClockOffset; step > 0 && !e.HoldEnd.IsZero() && !e.IsConfirmed {
-		e.HoldEnd, e.IsMisdated = e.HoldEnd.Add(step), true
+	if step := a.Progress.ClockOffset - e.ClockOffset; step > 0 && !e.HoldEnd.IsZero() {
+		e.HoldEnd, e.IsMisdated = e.HoldEnd.Add(step), e.IsMisdated || !e.IsConfirmed
 	}
 	e.ClockOffset = a.Progress.ClockOffset
 	hold := e.limitHold(cmp.Or(e.HoldEnd, computeDueTime(a.State, timers)).Sub(now), timers)
