@@ -107,7 +107,7 @@ var mutations = []mutation{
 	{"hold-shorter-than-burst", "budget", "mutation-burst", []edit{
 		{"client/announce/announce.go", holdDefault, "OLD\nif MUTANT { t.Hold = 4 * time.Minute }"},
 	}},
-	{"newer-version-ignored", "budget", "mutation-burst", []edit{
+	{"newer-version-ignored", "budget", "mutation-burst-misses-a-holder", []edit{
 		{"relay/holder/deferral.go", "func (r *round) addNewerVersion(version uint32, newer newerVersion) {", "OLD\nif MUTANT { return }"},
 	}},
 	{"no-hold-after-idle-release", "budget", "release-without-change", []edit{
