@@ -53,6 +53,20 @@ often within one commit. The price is that a relay on one processor may handle i
 **Both slot schedules mistook a burst for the end of a quiet time.** Holders write every 5 s and senders every 3.5 s, and a relay counted as quiet after 0.8 and 3.5 s.
 The first requests of most bursts then had a commit each. A trace of which caller caused each commit showed that, and no profile did.
 
+## The flood
+
+`scenarios/flood` with the seed 940417, in three alternating runs on 32 otherwise unused cores. All passed. The later commit also has the other changes of its time,
+such as shared record relays, which alone halved the commits.
+
+| Median (range) | `8252bf8` | `8ee8272c` |
+|---|---|---|
+| Deliveries per relay CPU-second | 7,133 (5,930 to 7,220) | 10,338 (9,705 to 10,449) |
+| Stored bytes per delivery | 647 (647 to 660) | 565 (562 to 573) |
+| Commits in the release | 58,009 | 18,398 |
+| Context switches in the release, millions | 2.07 | 1.00 |
+
+That is 1.45 times, against a target of twice.
+
 ## What failed
 
 | Option | Result |
