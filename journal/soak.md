@@ -137,3 +137,58 @@ took effect in all 200 runs of 26d18e4.
 | 1799454996655, 1799454996925 | Never delivered; not analysed |
 | 31330607, 31330753 | Repeats; in the first, a sibling has missed a contact's move |
 | 31341129 | Late; perhaps an error of the checker |
+
+## 2027-01-10: fresh seeds in virtual time
+
+Each batch ran once.
+
+| Commit | Seeds | Failed | Outcome |
+|---|---|---|---|
+| cc416306 | 2,000 from 20000000 | 1 | A repeat; fixed |
+| 2ea45d26, with the checker of 59dc1772 | 6,000 from 20010000 | 6 | Three repeats and a missed automatic move are fixed. One second set is a limit, and [one repeat](bugs/open-restore-undoes-a-drain.md) is open. |
+| 20eb561a | 5,000 from 20020000 | 3 | A second set is fixed, one was the checker's error, and [one late update](bugs/open-standby-without-a-lease-is-late.md) is open. |
+| 01e97f47 | From 20030000; stopped before the planned 2,000 | 2 | Both are open, untraced and without a test. Their shrunk schedules follow. |
+
+All five failures that remain are in schedules with `no_record_relays`, which are a sixth of the seeds. A shrunk schedule that passes on a later commit proves little:
+one did so, and still failed with 20 of 60 other values of `seed=`.
+
+```
+# devices_agree: carol.0 lacks the message that carol.3 sent at 36m11s
+settings no_record_relays round_trip=10ms seed=20030796
+relay r0
+relay r1
+relay r2
+relay r3
+relay r4
+relay r5
+user bob r1 devices=1 offline
+user carol r0 devices=4 offline
+contacts carol bob
+settings auto_move final_phase=2h partners
+settings second_address
+15m30.88s    move carol.3 r3 now
+19m30.88s    move carol.3 r0
+34m41.24s    online carol.3 for=1m33s
+36m11.31s    send carol.3 bob
+50m0s        notice r0 in=2h suggest=r3
+2h50m0s      close r0 no_dns
+4h0m0s       jump 45d
+```
+
+```
+# reach: frank to alice: version 1798764286, saved at 39m44s and due at 1h9m44s, reached a mailbox: 1h10m40s
+settings no_record_relays round_trip=10ms seed=20030362
+relay r0
+relay r1
+relay r2
+relay r3
+relay r4
+relay r5
+user alice r2 devices=1 offline
+user frank r2 devices=1 offline
+contacts frank alice
+27m43.15s    add frank.0 r3
+39m44.15s    remove frank.0 r3
+39m44.15s    add frank.0 r3
+41m20.76s    no_outbound r3 for=29m4s
+```
