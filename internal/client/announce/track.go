@@ -199,7 +199,7 @@ func (t *tracker) applyConfirmations(contact *taggedContact, delivery *ledger.De
 	// A repeat whose address fails must not keep the update from one that the contact has added since.
 	if slices.ContainsFunc(awaited, contact.isListed) {
 		for _, target := range contact.current {
-			if !t.isDelivered(target) && !slices.Contains(awaited, target.Address) {
+			if !t.isDelivered(target) && !slices.Contains(awaited, target.Address) && !t.mayHaveForward(target, delivery.Receipt) {
 				awaited = append(slices.Clip(awaited), target.Address)
 			}
 		}
@@ -223,6 +223,12 @@ func (t *tracker) applyConfirmations(contact *taggedContact, delivery *ledger.De
 		}
 	}
 	return isConfirmed
+}
+
+// mayHaveForward reports whether target may have the update from a drain: receipt is valid for it, or its relay cannot be queried.
+func (t *tracker) mayHaveForward(target Target, receipt ledger.Receipt) bool {
+	state := t.input.Domains[target.Address.Domain()].State
+	return state == api.DomainDown || state == api.DomainUnknown || receipt.Address == target.Address && t.input.Domains.IsReceiptValid(receipt)
 }
 
 // findReceipt returns a handover for a delivery that no query can find.
