@@ -231,13 +231,15 @@ func (d *device) findSentMessage(recipient client.Fingerprint, message populatio
 	return stored[index], true, nil
 }
 
-// catchUp repeats Sync until it succeeds. It cannot for a user who has an
-// address on a stopped relay, whose failures are therefore ignored.
+// catchUp repeats Sync until it succeeds. It cannot while the device lists an address on a stopped
+// relay, so those failures are only logged. A former address makes no Sync fail.
 func (d *device) catchUp(ctx context.Context) error {
 	attemptCount := 0
+	isStopped := func(own client.Address) bool { return d.host.users.IsStopped(own.Domain()) }
 	return d.retry(ctx, "sync", func() error {
 		err := d.client.Sync(ctx)
-		if attemptCount++; attemptCount >= maxAttemptsWithStoppedRelay && err != nil && (d.host.users.HasUsedStoppedRelay(d.id.User) || d.hasLostRelay()) {
+		if attemptCount++; attemptCount >= maxAttemptsWithStoppedRelay && err != nil && (slices.ContainsFunc(d.reloadOwnList().Addresses, isStopped) || d.hasLostRelay()) {
+			d.logger.Warn("simulated user gives up", "operation", "sync", "error", err)
 			return nil
 		}
 		return err

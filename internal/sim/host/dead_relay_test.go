@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/api"
@@ -65,4 +69,29 @@ func TestUserDoesNotWaitForAnUploadToADeadRelay(t *testing.T) {
 	if err := d.performChange(ctx, population.Change{Action: scenario.ActionMove, Relay: 2, Relays: []int{2}}); err != nil || world.isQueued {
 		t.Errorf("performChange = %v and isQueued is %t, expected no retry and a change that is only saved", err, world.isQueued)
 	}
+}
+
+func TestUserWhoHasLeftADeadRelaySyncsUntilTheNewOneAnswers(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	var remainingFailures atomic.Int64
+	options := client.Options{Network: relays.Network().WithDialer(func(ctx context.Context, protocol, hostPort string) (net.Conn, error) {
+		if remainingFailures.Load() > 0 {
+			return nil, errors.New("connection refused")
+		}
+		return new(net.Dialer).DialContext(ctx, protocol, hostPort)
+	})}
+	mover, err := client.Create(t.Context(), t.TempDir(), population.FormatRelayDomain(2), options)
+	require.NoError(t, err)
+	defer func() { _ = mover.Close() }()
+	settings := loadPopulation(t).GetScenario()
+	settings.Faults = []scenario.Fault{{Kind: "relay_gone_refusing", Relays: []int{1}}}
+	h := openSeedingHost(t, population.New(settings))
+	require.True(t, h.users.HasUsedStoppedRelay(0))
+
+	// The device logs once for each failed attempt.
+	remainingFailures.Store(maxAttemptsWithStoppedRelay + 1)
+	d := &device{host: h, client: mover, logger: slog.New(slog.NewTextHandler(callbackWriter(func() { remainingFailures.Add(-1) }), nil))}
+	require.NoError(t, d.catchUp(t.Context()))
+	require.Zero(t, remainingFailures.Load(), "failures that the user has not waited for")
 }
