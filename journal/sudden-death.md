@@ -119,7 +119,7 @@ The relays used 47,640 CPU-seconds in the window, and the leader of relay 2 6,61
 
 The report keeps five examples for each host, which are those of its lowest user numbers. These 320 are all that I could examine.
 
-- **316 were late, by up to 176 s.** 308 of them were first-wave updates from relay 3 to relay 2, which arrived after minute 40 although they were released by about minute 14. At minute 29,
+- **316 were late, by up to 176 s.** 308 of them were first-wave updates from relay 3 to relay 2, which arrived after minute 40 although their holds had ended by about minute 14. At minute 29,
   relay 3 still held 4.9 million updates for relay 2. From the counters, that stream carried an estimated 2,600 a second before the partition, and 10,000 after it.
   My explanation, which no experiment has tested: a stream has one batch in flight, so the largest sender gets no more turns at a saturated receiver than any other, and nothing ranks
   mail above the queries and syncs that saturate it. The oldest uploads were also among the last, so a backlog is not served in order. **Not fixed.**
