@@ -147,9 +147,9 @@ Each batch ran once.
 | cc416306 | 2,000 from 20000000 | 1 | A repeat; fixed |
 | 2ea45d26, with the checker of 59dc1772 | 6,000 from 20010000 | 6 | Three repeats and a missed automatic move are fixed. One second set is a limit, and [one repeat](bugs/open-restore-undoes-a-drain.md) is open. |
 | 20eb561a | 5,000 from 20020000 | 3 | A second set is fixed, one was the checker's error, and [one late update](bugs/open-standby-without-a-lease-is-late.md) is open. |
-| 01e97f47 | From 20030000; stopped before the planned 2,000 | 2 | Both are open, untraced and without a test. Their shrunk schedules follow. |
+| 01e97f47 | From 20030000; stopped before the planned 2,000 | 2 | [A message that siblings lacked](bugs/closing-mailbox-blocks-comparison.md) is fixed, and [one late update](bugs/open-standby-without-a-lease-is-superseded.md) is open. Their shrunk schedules follow. |
 
-All five failures that remain are in schedules with `no_record_relays`, which are a sixth of the seeds. A shrunk schedule that passes on a later commit proves little:
+All four failures that remain are in schedules with `no_record_relays`, which are a sixth of the seeds. A shrunk schedule that passes on a later commit proves little:
 one did so, and still failed with 20 of 60 other values of `seed=`.
 
 ```

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/network"
@@ -82,18 +81,20 @@ func (c *Client) isRunning() bool {
 	return false
 }
 
-// reconcileSiblings waits until every mailbox that works has been read.
+// reconcileSiblings waits until every mailbox that works has been read. It does not wait for a closing
+// mailbox, whose last fetch can be postponed indefinitely without a recorded failure.
 func (c *Client) reconcileSiblings(ctx context.Context) (time.Time, error) {
 	const retryInterval = 10 * time.Second
 	if due, err := c.Siblings.GetDueTime(); err != nil || due.IsZero() || due.After(c.Clock.Now()) {
 		return due, err
 	}
+	mailboxes, listErr := profile.Read(c.Profile, (*store.Tx).ListMailboxes)
 	ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
-	isUnread := func(relay ledger.Relay) bool {
-		_, isFollowed := c.followedMailboxes.Load(relay.Address)
-		return !isFollowed && !relay.IsFailing()
+	isUnread := func(mailbox store.Mailbox) bool {
+		_, isFollowed := c.followedMailboxes.Load(mailbox.Address)
+		return !isFollowed && !mailbox.Closing && ownRelays.IsWorking(mailbox.Address)
 	}
-	if err != nil || !ownRelays.HasWorkingRoute() || slices.ContainsFunc(ownRelays.Relays, isUnread) {
+	if err = errors.Join(listErr, err); err != nil || !ownRelays.HasWorkingRoute() || slices.ContainsFunc(mailboxes, isUnread) {
 		return c.Clock.Now().Add(retryInterval), err
 	}
 	return c.Siblings.Reconcile(ctx)
