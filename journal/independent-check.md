@@ -28,6 +28,47 @@ on day 29 of its drain, replay and forge lists, and verify each store. Two phase
 go test ./test/blackbox -v -timeout 1h -seed 30000 -seeds 10 -keep DIR
 ```
 
+## The record check on 77c63272
+
+Someone who wrote none of the product recorded what clients sent and received on real processes, and judged that record. The scripts are in Python,
+share no code with the product, and are not in this repository. The clock ran 30 times as fast, on a shared 32-core machine.
+
+- **Chat:** 5 users on 9 to 13 devices send, edit and move, some through `vostok rpc` beside its `run`. Nodes and devices are killed, paused and cut off.
+  One run has three-node relays, with two handovers for lack of CPU time. Another restores a relay from its backup.
+- **Moves:** 36 users with up to 668 contacts make 72 bursts, so uploads go both over IMAP and over HTTPS. Eight contacts have moved, or keep moving.
+  A proxy breaks a link during a request, and delivers that request after the lease has ended.
+
+Three runs of the first kind and two of the second, at a load average of 16 to 330, had **174,439 checks and no violation**.
+
+| Promise | Checks |
+|---|---|
+| Reach within 30 minutes; for a contact who keeps moving, by the end | 11,598 |
+| No regression, also under replays | 3,164 |
+| Each device has each chat message; none has one twice; their order | 7,470; 14,397; 10,866 |
+| One set per burst; no version twice in a mailbox; the hold | 10,931; 10,931; 10,874 |
+| Privacy of updates and chat | 33,744 |
+| A user's devices agree | 6,652 |
+| Confirmed mail, flags and UIDs survive, and no read is stale | 34,024 |
+| Records are linearizable | 5,600 |
+| `status` | 876 |
+| Groups, edits, files, events, logs, failover and crashes | 13,312 |
+
+**The check can fail.** It reported each of 19 doctored records. With broken links, it found 4 repeated updates on cc416306, and none on 709d0291 with the same seed.
+
+**Earlier runs**, on 709d0291, 1e9d8a71 and 01e97f47, lost nothing. In 17 of them, 6 of 535,098 checks failed, and an 18th met a stalled machine:
+
+| Finding | Cause |
+|---|---|
+| `status` took 6.6 to 13.5 s, 6 times | Five were at a load average of up to 700. But with a linked device and a hung relay it takes 9 to 10 s without other faults, as on cc416306: `adoptSiblingMove` follows the 5 s of queries. **Not fixed.** |
+| The 18th run had 584 repeats and 361 late updates; 3 of those never came, but a newer version did | At a load average of up to 700, commands took up to 27 protocol minutes, which exceeds the holders' timeouts. Only changes from that period were affected. Each repeat came from two holders. |
+
+**`scenarios/faults`** passed 19 of the seeds 940001 to 940020 on 709d0291, each run once, at a median load average of 102. In 940011, four contacts got two versions
+of one burst. One of the mover's record relays was dead. Another, which was also the contacts' relay, was down for 7 minutes 20 s, and a holder forced its release.
+The limits of the budget allow that. By reading, the checker did not exempt it because the outage consisted of five faults, up to 5 ms apart, which it does not join.
+The checker is unchanged. It is not known when the newer version reached the first holder; 24 similar schedules in virtual time had no second set.
+
+Not covered: loss of unsynced writes and full disks, except in `scenarios/faults`; stock relays and Delta Chat; automatic and hidden moves; the number of chunks; 30 days of a drain.
+
 ## After the segment store, the marks and the lease
 
 The store, the queue, the release protocol, the client's ledger and the mail servers were replaced
