@@ -17,8 +17,8 @@ const (
 	// headroomSeconds is the factor under the root.
 	headroomSeconds  = 100
 	minHeadroomBytes = 12 << 20
-	// All memory of the runtime exceeds preferredMemoryBytes only to keep a headroom of largeHeadroomBytes,
-	// or of the memory with pointers less that much. With half of that memory, collecting took a third
+	// All memory of the runtime exceeds preferredMemoryBytes only to keep a headroom of the
+	// memory that has pointers, or of largeHeadroomBytes. With half of that, collecting took a third
 	// of the time of a leader that had 50,000 connections.
 	preferredMemoryBytes, largeHeadroomBytes = 1400 << 20, 128 << 20
 	// marginFactor covers the margin that the runtime keeps below a limit.
@@ -67,7 +67,7 @@ func sumMetrics(names ...string) (sum float64) {
 // chooseMemoryLimit returns a soft limit. Unlike a percentage, that also makes the runtime return
 // free pages before it takes new ones.
 func chooseMemoryLimit(retainedBytes, scannedBytes float64) int64 {
-	return max(preferredMemoryBytes, int64(marginFactor*(retainedBytes+max(scannedBytes-largeHeadroomBytes, largeHeadroomBytes))))
+	return max(preferredMemoryBytes, int64(marginFactor*(retainedBytes+max(scannedBytes, largeHeadroomBytes))))
 }
 
 // garbagePolicy measures the allocation rate.

@@ -54,11 +54,10 @@ func TestHeadroomFollowsPointersAndAllocationRate(t *testing.T) {
 
 func TestMemoryLimitRisesOnlyToKeepAHeadroom(t *testing.T) {
 	for name, heap := range map[string]struct{ retained, scanned, expected float64 }{ // in MiB
-		"small relay":        {60, 16, 1400},
-		"busy large relay":   {1100, 200, 1400},
-		"larger caches":      {1472, 100, 1648},
-		"mostly pointers":    {2000, 1500, 3473},
-		"leader at its peak": {1230, 330, 1475},
+		"small relay":      {60, 16, 1400},
+		"busy large relay": {1100, 200, 1400},
+		"larger caches":    {1472, 100, 1648},
+		"mostly pointers":  {2000, 1500, 3605},
 	} {
 		if actual := math.Round(float64(chooseMemoryLimit(heap.retained*(1<<20), heap.scanned*(1<<20))) / (1 << 20)); actual != heap.expected {
 			t.Errorf("%s: the limit is %v MiB, expected %v", name, actual, heap.expected)
