@@ -55,3 +55,60 @@ Times are in seconds from the start of the phase, and shares are percent of the 
 | Check | 75 | 97 | 110 | Users | 14 | 0 | 0 | 0 | 2 | 84 |
 
 No relay was saturated. The last to arrive were users on machines with 12 to 24% stolen time, whose client processes had been killed at 4:00.
+
+## Second run: slower, and one drain did not start
+
+The question was whether the work on [movers](mover-cost.md) and [small relays](small-relays.md), which gains 38 to 45% over `8252bf8` on one machine, pays at full size.
+At `7bf8f4ca`, seed 2027, on 36 other machines. It cost about 200 core-hours. **It failed,** with one violation of forwarding: 88 updates of one mover were only in
+the old mailbox. That mover had changed relays while the closing relay was overloaded. All updates were in time, and none was repeated.
+
+| | `56fe1e15` | `7bf8f4ca` |
+|---|---|---|
+| Deliveries per relay CPU-second | 13,307 | 11,001 |
+| Relay CPU-seconds: arrival, hold, release | 3,244, 1,334, 5,995 | 3,241, 1,732, 7,817 |
+| In the profiles: the closing relay | 1,050 | 2,145 |
+| The nine other large nodes | 3,881 | 5,924 |
+| The small relays' share of their cores in the arrival, and in the release | 7.7%, 9.9% | 5.3%, 7.4% |
+| Commits; Pebble scans; shed handshakes, in thousands | 1,114; 1,829; 42 | 775; 3,219; 195 |
+| Garbage collection on the closing relay, and on the nine | 10%, 9% | 16%, 12% |
+| Stored bytes per delivery | 856 | 744 |
+
+The small relays became a quarter cheaper, as intended, and the ten large nodes cost 3,100 CPU-seconds more. One run on other machines cannot split that between
+code and hardware. The closing relay's elliptic-curve arithmetic took 15% longer, but its store reads four times as long, so the machine alone is an unlikely cause.
+
+- **The lower memory limit (`cfd959fd`) failed:** the peak did not fall, and the collector's share rose. It is reverted, without a further run.
+- **The handover for CPU time fired** five times on real stolen time. One leader announced it three times in 30 s, which is not traced. Its probes took 147 CPU-seconds.
+- Leaders also resigned three times for slow commits.
+
+**Wrong guess:** that gains on one machine carry over. There no relay is large, so the changes that cost the large nodes were never measured.
+
+The last update arrived 21.6 minutes after the start, against the limit of 17.5. The last mover arrived 196 s late.
+
+| Phase | Half | 90% | Last | Machines | Computing | Of that, the relay | Network | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Setup | 124 | 230 | 300 | Users | 58 | 0 | 1 | 2 | 6 | 32 |
+| Arrival | 369 | 490 | 496 | Large relays | 20 | 11 | 3 | 0 | 13 | 64 |
+| | | | | Relays | 11 | 5 | 2 | 0 | 7 | 80 |
+| | | | | Users | 65 | 0 | 2 | 1 | 6 | 26 |
+| | | | | Host 26 (relay1.test) | 56 | 36 | 5 | 1 | 8 | 31 |
+| Hold | 420 | 420 | 420 | Large relays | 11 | 5 | 2 | 0 | 11 | 76 |
+| | | | | Relays | 6 | 2 | 1 | 0 | 5 | 86 |
+| | | | | Users | 23 | 0 | 1 | 1 | 5 | 70 |
+| Release | 547 | 548 | 548 | Large relays | 25 | 18 | 3 | 1 | 11 | 61 |
+| | | | | Relays | 13 | 7 | 2 | 1 | 6 | 77 |
+| | | | | Users | 25 | 0 | 1 | 1 | 9 | 63 |
+| | | | | Host 26 (relay1.test) | 54 | 44 | 4 | 1 | 8 | 34 |
+| Settle | 10 | 15 | 21 | Large relays | 8 | 3 | 1 | 0 | 7 | 84 |
+| | | | | Relays | 11 | 5 | 2 | 0 | 6 | 81 |
+| | | | | Users | 18 | 0 | 1 | 5 | 7 | 69 |
+| Audit | 402 | 494 | 614 | Large relays | 21 | 13 | 3 | 0 | 16 | 59 |
+| | | | | Relays | 20 | 14 | 2 | 1 | 14 | 63 |
+| | | | | Users | 62 | 0 | 1 | 0 | 7 | 29 |
+| | | | | Host 28 (relay2.test-node2) | 40 | 27 | 4 | 1 | 22 | 33 |
+| Check | 74 | 128 | 154 | Users | 14 | 0 | 0 | 0 | 2 | 84 |
+
+## What stands in the way
+
+1. The large nodes, and first the store reads of the closing relay. A comparison of both commits on the same machines would separate code from hardware.
+2. A relay near saturation causes more work: shed handshakes, queries and release rounds all grew by a third or more.
+3. Even without these, [the listed savings](small-relays.md#what-the-profile-shows-next) leave about 7,000 CPU-seconds, against the 5,630 of the target.
