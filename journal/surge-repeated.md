@@ -76,6 +76,8 @@ the old mailbox. That mover had changed relays while the closing relay was overl
 The small relays became a quarter cheaper, as intended, and the ten large nodes cost 3,100 CPU-seconds more. One run on other machines cannot split that between
 code and hardware. The closing relay's elliptic-curve arithmetic took 15% longer, but its store reads four times as long, so the machine alone is an unlikely cause.
 
+- **A former relay now searches its backlog to answer a query** (`676a2bed`, which [prevents repeats](slow-relays-and-repeats.md)). On the closing relay, `drain.FindDeliveries`
+  took 61 CPU-seconds of reads, and `mailbox.scanSelectedRuns` 91, where the scans of runs had taken 3. That explains only a part.
 - **The lower memory limit (`cfd959fd`) failed:** the peak did not fall, and the collector's share rose. It is reverted, without a further run.
 - **The handover for CPU time fired** five times on real stolen time. One leader announced it three times in 30 s, which is not traced. Its probes took 147 CPU-seconds.
 - Leaders also resigned three times for slow commits.
@@ -112,3 +114,8 @@ The last update arrived 21.6 minutes after the start, against the limit of 17.5.
 1. The large nodes, and first the store reads of the closing relay. A comparison of both commits on the same machines would separate code from hardware.
 2. A relay near saturation causes more work: shed handshakes, queries and release rounds all grew by a third or more.
 3. Even without these, [the listed savings](small-relays.md#what-the-profile-shows-next) leave about 7,000 CPU-seconds, against the 5,630 of the target.
+
+## A repeat that `test/faults` found
+
+A contact had an update as a forward on one relay, and then added a second. The first went down, so the sender repeated the update to the second, and extended
+that repeat to the first, which stored another copy when it returned. A repeat is no longer extended to an address that may already have the update (`77c63272`).
