@@ -60,7 +60,8 @@ No relay was saturated. The last to arrive were users on machines with 12 to 24%
 
 The question was whether the work on [movers](mover-cost.md) and [small relays](small-relays.md), which gains 38 to 45% over `8252bf8` on one machine, pays at full size.
 At `7bf8f4ca`, seed 2027, on 36 other machines. It cost about 200 core-hours. **It failed,** with one violation of forwarding: 88 updates of one mover were only in
-the old mailbox. That mover had changed relays while the closing relay was overloaded. All updates were in time, and none was repeated.
+the old mailbox. The request for that drain had failed on the overloaded relay, so the device mailed an order. The relay has a key for orders only if
+`drainorder.IsGeneratedPassword` accepts the password, which it does not for 2 of these 350,000 accounts. The device counts the order as given without that check, which is the bug. All updates were in time, and none was repeated.
 
 | | `56fe1e15` | `7bf8f4ca` |
 |---|---|---|
