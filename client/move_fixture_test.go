@@ -258,6 +258,10 @@ func (f *moveFixture) fetchLists(contact seededContact) (lists []cert.RelayList)
 // seedUser returns a user on the first relay who has seen contacts[i] i hours ago.
 func (f *moveFixture) seedUser(contacts []seededContact) (*recordingDevice, api.Credentials) {
 	login := f.CreateAccount(0)
+	return f.seedUserWithLogin(login, contacts), login
+}
+
+func (f *moveFixture) seedUserWithLogin(login api.Credentials, contacts []seededContact) *recordingDevice {
 	profile := engine.SeedProfile{
 		Identity:    certtest.NewUser(f.t, login.Address).Identity,
 		Credentials: []api.Credentials{login},
@@ -274,5 +278,5 @@ func (f *moveFixture) seedUser(contacts []seededContact) (*recordingDevice, api.
 		f.requireSuccess(err)
 		f.requireSuccess(seeded.Close())
 		return client.Open(directory, options)
-	}), login
+	})
 }
