@@ -32,6 +32,7 @@ var releases = []release{
 	{"dcdf494", "VOSTOK_DCDF494_BINARY", "testdata/release-dcdf494.zip"},
 	{"8252bf8", "VOSTOK_8252BF8_BINARY", "testdata/release-8252bf8.zip"},
 	{"e8142287", "VOSTOK_E8142287_BINARY", "testdata/release-e8142287.zip"},
+	{"013c8072", "VOSTOK_013C8072_BINARY", "testdata/release-013c8072.zip"},
 }
 
 func runForEachRelease(t *testing.T, test func(*testing.T, release)) {

@@ -38,6 +38,7 @@ var releases = []release{
 	{"dcdf494", "VOSTOK_DCDF494_BINARY"},
 	{"8252bf8", "VOSTOK_8252BF8_BINARY"},
 	{"e8142287", "VOSTOK_E8142287_BINARY"},
+	{"013c8072", "VOSTOK_013C8072_BINARY"},
 }
 
 // hasBackupsAndDeletions reports whether the client has backup, message delete and contact delete.
@@ -356,5 +357,21 @@ func TestClientWithoutUploadsIsToldToUpgrade(t *testing.T) {
 	output, err := alice.run(nil, "move", holderDomain)
 	if text := fmt.Sprintf("%s%v", output, err); !strings.Contains(text, "upgrade it") {
 		t.Errorf("move printed %q, expected the advice to upgrade", text)
+	}
+}
+
+func TestEarlierReleaseRefusesAnUpgradedProfile(t *testing.T) {
+	testutil.SkipIfShort(t)
+	t.Parallel()
+	for _, earlier := range releases {
+		t.Run(earlier.commit, func(t *testing.T) {
+			u := startUpgradeTest(t, earlier)
+			alice := u.createUser("Alice", formerDomain)
+			alice.program = executable
+			alice.requireSuccess("history")
+			alice.program = u.program
+			_, err := alice.run(nil, "sync")
+			require.ErrorContains(t, err, "schema version")
+		})
 	}
 }

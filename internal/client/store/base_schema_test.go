@@ -26,9 +26,6 @@ func TestCurrentSchemaEqualsTheMigratedOne(t *testing.T) {
 			err = tx.upgradeSchema()
 		}
 		if err == nil {
-			err = tx.DeleteState(revisionStateName)
-		}
-		if err == nil {
 			migrated, err = dumpEmptyDatabase(tx)
 		}
 		return err

@@ -2,7 +2,6 @@ package store
 
 import (
 	"slices"
-	"strings"
 	"testing"
 )
 
@@ -12,8 +11,8 @@ func TestOpenAppliesRevisionsToSchemaVersion5(t *testing.T) {
 	s := openCompressedProfile(t, "testdata/schema-5.db.gz")
 	var texts []string
 	mustUpdate(t, s, func(tx *Tx) error {
-		if schema, err := tx.getSchemaState(); !schema.isCurrent() {
-			t.Errorf("the schema is %+v with error %v, expected the current one", schema, err)
+		if version, err := tx.getSchemaVersion(); version != schemaVersion {
+			t.Errorf("the schema version is %d with error %v, expected %d", version, err, schemaVersion)
 		}
 		return tx.ScanMessages(MessageFilter{OldestFirst: true}, func(message Message) error {
 			texts = append(texts, message.Text)
@@ -25,15 +24,5 @@ func TestOpenAppliesRevisionsToSchemaVersion5(t *testing.T) {
 	}
 	if upgraded, created := describeSchema(t, s), describeSchema(t, createStore(t, t.TempDir())); !slices.Equal(upgraded, created) {
 		t.Errorf("the upgraded schema is %q, expected %q", upgraded, created)
-	}
-}
-
-func TestOpenRefusesANewerRevision(t *testing.T) {
-	directory := t.TempDir()
-	mustUpdate(t, createStore(t, directory), func(tx *Tx) error {
-		return tx.PutState(revisionStateName, State{Format: 999})
-	})
-	if _, err := Open(directory); err == nil || !strings.Contains(err.Error(), "revision 999") {
-		t.Errorf("Open returned %v, expected a refusal", err)
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 // formatVersion is the version of the table layout that this package reads and
 // writes. It also opens those from oldestFormatVersion on; see [Store.Migrate].
-const formatVersion, oldestFormatVersion = 5, 2
+const formatVersion, oldestFormatVersion = 6, 2
 
 // HasPreviousFormat reports whether an earlier release can still use the rows.
 func (d *Disk) HasPreviousFormat() bool {
