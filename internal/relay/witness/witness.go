@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"bytes"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -246,7 +247,8 @@ func (p *Publisher) publish(ctx context.Context, local state, deadline time.Time
 		for index, result := range p.Exchange(ctx, operations) {
 			switch remote := p.openStatement(result.Record); {
 			case result.Error == nil:
-			case remote.generation < local.generation:
+			// A witness that refuses the write with the record of that write shows no other copy.
+			case remote.generation < local.generation || bytes.Equal(result.Record.Ciphertext, sealed.Ciphertext):
 				silent = append(silent, operations[index].Relay)
 			case p.OverwritesRecords:
 				newestGeneration, p.UIDSkip = max(newestGeneration, remote.generation), max(p.UIDSkip, remote.uidSkip)

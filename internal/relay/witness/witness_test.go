@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/relay/store"
@@ -96,5 +97,19 @@ func TestOnlyAGreaterGenerationOfTheSameRelayAffectsAStart(t *testing.T) {
 				t.Errorf("Check returned %v and skipped UIDs: %v, expected a refusal: %v and a skip: %v", err, isContinued, test.isRefused, test.isContinued)
 			}
 		})
+	}
+}
+
+func TestWitnessThatReturnsTheWrittenRecordShowsNoLaterCopy(t *testing.T) {
+	for _, overwritesRecords := range []bool{false, true} {
+		local := state{generation: 5, witnesses: []string{"echo.test"}}
+		publisher := Publisher{Options: createOptions(t, local), OverwritesRecords: overwritesRecords}
+		publisher.Exchange = func(_ context.Context, operations []api.RecordOperation) []api.RecordResult {
+			return []api.RecordResult{{Record: operations[0].Write, Error: api.Errorf(api.CodeConflict, "conflict")}}
+		}
+		silent, newestGeneration, err := publisher.publish(t.Context(), local, time.Time{})
+		if err != nil || newestGeneration != 0 || len(silent) != 1 {
+			t.Errorf("publish returned %q, generation %d and %v, expected one silent witness and no later copy", silent, newestGeneration, err)
+		}
 	}
 }
