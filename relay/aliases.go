@@ -140,7 +140,11 @@ type NodeMember = replica.Member
 //		Leader       uint64 `json:"leader"`
 //		Term         uint64 `json:"term"`
 //		AppliedIndex uint64 `json:"applied_index"`
-//		LogBytes     int64  `json:"log_bytes"`
+//		// AppliedTerm is below Term until the node has applied an entry of the current leader.
+//		AppliedTerm uint64 `json:"applied_term"`
+//		LogBytes    int64  `json:"log_bytes"`
+//		// UnreachablePeer is a node to which this one has no connection, or 0.
+//		UnreachablePeer uint64 `json:"unreachable_peer,omitempty"`
 //		// Problem says why a peer is unreachable.
 //		Problem string `json:"problem,omitempty"`
 //		// Unfit says why the node leaves the leadership to the others.

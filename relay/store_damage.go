@@ -54,18 +54,20 @@ type AcceptedDamage struct {
 }
 
 // AcceptDamage gives up what ListDamage names, so that the relay is healthy, can be
-// backed up and takes sign-ups again. Damaged rows cannot be given up.
-func (s *Server) AcceptDamage(ctx context.Context) (accepted AcceptedDamage, err error) {
+// backed up and takes sign-ups again. Damaged rows cannot be given up. On three nodes,
+// a message that another node may have intact needs [AcceptLoss].
+func (s *Server) AcceptDamage(ctx context.Context, options ...NodeOption) (accepted AcceptedDamage, err error) {
 	disk := s.getDisk()
 	if rows := disk.GetDamage().Rows; rows != "" {
 		return accepted, errors.New("damaged rows cannot be given up, since any account may be among them; restore a backup: " + rows)
 	}
+	damaged := disk.ListDamagedBlobs()
 	if node := s.node.Load(); node != nil {
-		if node.Repair(ctx); ctx.Err() != nil {
-			return accepted, ctx.Err()
+		if damaged, err = node.Repair(ctx, selectLossPolicy(options)); err != nil {
+			return accepted, err
 		}
 	}
-	if accepted.BlobCount, err = disk.AbandonDamagedBlobs(); err != nil {
+	if accepted.BlobCount, err = disk.AbandonBlobs(damaged); err != nil {
 		return accepted, err
 	}
 	err = s.useServices(func(*services) error {
@@ -86,6 +88,6 @@ func (s *Server) AcceptDamage(ctx context.Context) (accepted AcceptedDamage, err
 }
 
 // AcceptDamage is Server.AcceptDamage for the relay that runs in directory.
-func AcceptDamage(ctx context.Context, directory string) (AcceptedDamage, error) {
-	return postAdmin[AcceptedDamage](ctx, directory, adminAcceptDamagePath, struct{}{})
+func AcceptDamage(ctx context.Context, directory string, options ...NodeOption) (AcceptedDamage, error) {
+	return postAdmin[AcceptedDamage](ctx, directory, adminAcceptDamagePath, continueRequest{options})
 }

@@ -152,7 +152,9 @@ func (s *Server) readStatusWithCensus(ctx context.Context, maxCensusDuration tim
 
 func (s *Server) addOperatorRoutes(mux *http.ServeMux) {
 	handleAdminPost(mux, adminFullStatusPath, func(ctx context.Context, _ struct{}) (Status, error) { return s.GetFullStatus(ctx) })
-	handleAdminPost(mux, adminAcceptDamagePath, func(ctx context.Context, _ struct{}) (AcceptedDamage, error) { return s.AcceptDamage(ctx) })
+	handleAdminPost(mux, adminAcceptDamagePath, func(ctx context.Context, request continueRequest) (AcceptedDamage, error) {
+		return s.AcceptDamage(ctx, request.Options...)
+	})
 	handleAdminPost(mux, adminPagePath, s.SetPage)
 }
 

@@ -10,14 +10,16 @@ import (
 )
 
 func (c *relayCommands) newAcceptDamageCommand() *cobra.Command {
-	return &cobra.Command{
+	var loss lossFlag
+	return loss.addTo(&cobra.Command{
 		Use:   "accept-damage",
 		Short: "Give up the damaged data that 'relay status' names, instead of restoring a backup",
 		Long: `Give up the damaged data that 'relay status' names. The relay is then healthy, can be
-backed up and takes sign-ups again. Users get a notice instead of each damaged message.`,
+backed up and takes sign-ups again. Users get a notice instead of each damaged message.
+On three nodes it refuses while another node may have an intact copy.`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			accepted, err := relay.AcceptDamage(command.Context(), c.directory)
+			accepted, err := relay.AcceptDamage(command.Context(), c.directory, loss.listOptions()...)
 			if err != nil {
 				return c.addStartHint(err)
 			}
@@ -28,5 +30,5 @@ backed up and takes sign-ups again. Users get a notice instead of each damaged m
 				}
 			})
 		},
-	}
+	})
 }

@@ -148,6 +148,9 @@ func printClusterStatus(w io.Writer, status relay.ClusterStatus) {
 				state += "; " + condition
 			}
 		}
+		if node.UnreachablePeer != 0 {
+			state += fmt.Sprintf("; cannot reach node %d", node.UnreachablePeer)
+		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%s\n", node.Node, node.Address, node.Role, state)
 	}
 	_ = table.Flush() // w is a buffer in memory.

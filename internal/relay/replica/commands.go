@@ -65,6 +65,11 @@ func (n *Node) Replace(ctx context.Context, id uint64, address string, policy Lo
 	if err := n.Call(ctx, remaining, callPrepareSecret, next.Secret, nil); err != nil {
 		return Membership{}, err
 	}
+	if policy == AcceptLoss && n.GetStatus().checkRemainingComplete(id) != nil {
+		if err := n.call(func(l *loop) error { l.suspectLoss(remaining); return nil }); err != nil {
+			return Membership{}, err
+		}
+	}
 	if n.GetStatus().Nodes[id-1].Role != RoleUnreachable {
 		// If this fails, the old machine keeps running, and is refused.
 		_ = n.Call(ctx, id, callRetire, retirement{Reason: describeReplacement(id, address), IsFinal: true}, nil)
@@ -140,7 +145,8 @@ func (n *Node) prepareSecret(_ context.Context, secret []byte) (struct{}, error)
 // only it and the third node had are lost. It returns 0 for node 1 of a growing
 // relay, which continues without both peers.
 //
-// It reads no blobs, since the third node can still repair them when it returns.
+// It returns once the two have a leader. It reads no blobs, since the third node can still
+// repair them when it returns.
 func (n *Node) ContinueWithout(ctx context.Context, policy LossPolicy) (missing uint64, err error) {
 	status := n.GetStatus()
 	absent := slices.DeleteFunc(n.ListPeers(), func(id uint64) bool { return status.Nodes[id-1].Role != RoleUnreachable })
@@ -158,11 +164,19 @@ func (n *Node) ContinueWithout(ctx context.Context, policy LossPolicy) (missing 
 	if err := status.checkRemainingLogs(missing); err != nil && policy == RefuseLoss {
 		return 0, err
 	}
-	if err := n.Call(ctx, remaining, callSkipPeer, missing, nil); err != nil {
+	request := skipRequest{missing, policy}
+	if err := n.Call(ctx, remaining, callSkipPeer, request, nil); err != nil {
 		return 0, err
 	}
-	_, err = n.skipPeer(ctx, missing)
-	return missing, err
+	if _, err := n.skipPeer(ctx, request); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if _, err := n.waitForState(ctx, func(state *publishedState) bool { return state.Leader != 0 }); err != nil {
+		return 0, fmt.Errorf("nodes %d and %d no longer wait for node %d, but have elected no leader; see `vostok relay node list`: %w", n.id, remaining, missing, err)
+	}
+	return missing, nil
 }
 
 // continueAlone ends the recovery of a sole voter.
@@ -178,17 +192,30 @@ func (n *Node) continueAlone() (refusal error) {
 	return errors.Join(err, refusal)
 }
 
-// skipPeer makes the recovery assume that node id has nothing that the others lack.
-func (n *Node) skipPeer(_ context.Context, id uint64) (struct{}, error) {
-	if n.peers[id] == nil {
-		return struct{}{}, fmt.Errorf("node %d is no peer of node %d", id, n.id)
+type skipRequest struct {
+	Node   uint64     `json:"node"`
+	Policy LossPolicy `json:"policy"`
+}
+
+// skipPeer makes the recovery assume that request.Node has nothing that the others lack, even if
+// it has answered otherwise, unless that would drop a write that is known to be confirmed.
+func (n *Node) skipPeer(_ context.Context, request skipRequest) (_ struct{}, refusal error) {
+	if n.peers[request.Node] == nil {
+		return struct{}{}, fmt.Errorf("node %d is no peer of node %d", request.Node, n.id)
 	}
-	return struct{}{}, n.call(func(l *loop) error {
-		if _, hasAnswered := l.peerLogs[id]; hasAnswered || l.raft != nil {
+	err := n.call(func(l *loop) error {
+		if l.raft != nil && !l.isCatchingUp() {
 			return nil
 		}
-		return l.recordPeerLog(id, peerLog{IsIncomplete: true})
+		last := selectLater(l.log.getLastID(), l.peerLogs[getThirdNode(n.id, request.Node)].Last)
+		if request.Policy == RefuseLoss && last.isBefore(l.reportedCommit) {
+			refusal = fmt.Errorf("node %d has confirmed writes that the others lack; start it or, if it is lost, %s", request.Node, acceptLossAdvice)
+			return nil
+		}
+		l.skipTerms()
+		return l.recordPeerLog(request.Node, peerLog{IsIncomplete: true})
 	})
+	return struct{}{}, errors.Join(err, refusal)
 }
 
 // newCaller returns a Node that can only call its peers.

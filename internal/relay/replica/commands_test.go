@@ -200,12 +200,18 @@ func (c *cluster) startWithOnlyIntactCopyMissing(confirmed map[store.BlobID][]by
 func TestReplaceKeepsTheThirdNodeWhileAnotherHasUndetectedDamage(t *testing.T) {
 	c := startCluster(t, nil)
 	missing, damaged, lagging := c.startWithOnlyIntactCopyMissing(map[store.BlobID][]byte{})
-	for _, id := range []uint64{lagging, damaged} {
-		_, err := c.getNode(id).Replace(t.Context(), missing, "127.0.0.1:1", RefuseLoss)
-		require.ErrorContains(t, err, "may have intact copies")
-	}
-	_, err := c.getNode(lagging).ContinueWithout(t.Context(), RefuseLoss)
+	damage, err := c.getNode(damaged).findRepairableDamage(t.Context(), struct{}{})
 	require.NoError(t, err)
+	require.NotEmpty(t, damage)
+	_, err = c.getNode(lagging).ContinueWithout(t.Context(), RefuseLoss)
+	require.NoError(t, err)
+	for _, id := range []uint64{lagging, damaged} {
+		c.waitUntil("the refusal names the damage", func() bool {
+			_, err := c.getNode(id).Replace(t.Context(), missing, "127.0.0.1:1", RefuseLoss)
+			require.Error(t, err)
+			return strings.Contains(err.Error(), "may have intact copies")
+		})
+	}
 	c.waitUntil("the lost node can be replaced", func() bool {
 		_, err := c.getNode(lagging).Replace(t.Context(), missing, "127.0.0.1:1", AcceptLoss)
 		return err == nil

@@ -12,7 +12,7 @@ import (
 // That connection belongs to the stream, and ends with it.
 
 // streamVersion rises with the store's format. Nodes of different versions refuse each other.
-const streamVersion = 4
+const streamVersion = 5
 
 // inboundStream is a stream whose greeting this node has answered.
 type inboundStream struct {

@@ -173,7 +173,7 @@ func (n *Node) describeOpenError(err error) error {
 	if !errors.Is(err, syscall.EIO) {
 		return err
 	}
-	return fmt.Errorf("%s; if the %w persists, start this node while both others are running, so that it copies their store, or copy %s with a tool that skips unreadable sectors",
+	return fmt.Errorf("%s; if the %w persists, start this node while both others are serving, so that it copies their store, or copy %s with a tool that skips unreadable sectors",
 		err.Error(), syscall.EIO, n.options.StoreDirectory)
 }
 

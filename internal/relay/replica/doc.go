@@ -28,6 +28,8 @@
 //     steps down for 5 minutes, and refuses users while it is slow.
 //   - It steps down likewise, but still accepts users, if it is short of CPU time for about 25 s and a follower
 //     can get 1.5 times as much. The nodes measure that with half a second of busy threads.
+//   - Nodes that continue without a proof that they have every write raise the term to the Unix
+//     time. A disk that returns with entries which they have replaced copies the leader's store.
 //   - A copy of node 1 from during the growth waits for a peer, and then copies that peer's
 //     store.
 //

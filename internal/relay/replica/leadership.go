@@ -28,6 +28,8 @@ type leadership struct {
 
 	// isServing is set once the store has applied all entries of earlier terms.
 	isServing bool
+	// hasRecordedLoss is set at the election, if at all.
+	hasRecordedLoss bool
 	// database is nil until the services have started.
 	database *store.Store
 	speed    leaderSpeed
@@ -130,7 +132,14 @@ func (l *loop) startServices() {
 	n.goroutines.Go(func() {
 		n.leadMutex.Lock()
 		defer n.leadMutex.Unlock()
-		if err := n.options.Lead(current.ctx, database); err != nil && current.ctx.Err() == nil {
+		var err error
+		if current.hasRecordedLoss {
+			err = storeLossTerm(current.ctx, database, current.term)
+		}
+		if err == nil {
+			err = n.options.Lead(current.ctx, database)
+		}
+		if err != nil && current.ctx.Err() == nil {
 			n.logger.Error("the leader's services failed", "error", err)
 			sleep(current.ctx, n.getElectionTimeout())
 		}

@@ -34,6 +34,13 @@ func (id entryID) isBefore(other entryID) bool {
 	return id.Term < other.Term || id.Term == other.Term && id.Index < other.Index
 }
 
+func selectLater(first, second entryID) entryID {
+	if first.isBefore(second) {
+		return second
+	}
+	return first
+}
+
 type entrySummary struct {
 	term  uint64
 	size  int64

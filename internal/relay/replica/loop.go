@@ -49,6 +49,10 @@ type loop struct {
 	floor    voteFloor
 	// suspectsLoss is set from updateLossSuspicion until the relay has a leader.
 	suspectsLoss bool
+	// reportedCommit is the latest peerLog.Committed of any answer.
+	reportedCommit entryID
+	// divergedTerm is this node's peerLog.DivergedTerm.
+	divergedTerm uint64
 	// recoveryTicks counts the ticks from the first peer's answer until Raft has started.
 	recoveryTicks int
 	// silentTicks counts the ticks since the last message from the leader.
@@ -170,6 +174,7 @@ func (l *loop) describeLog(id uint64) (answer peerLog, err error) {
 	answer = peerLog{
 		Term: l.log.hardState.GetTerm(), Last: l.log.getLastID(), HasVote: l.hasVote(),
 		MayHaveVoted: l.node.GetMembership().MayHaveVoted, IsIncomplete: l.isIncomplete(), SuspectsLoss: l.suspectsLoss,
+		Committed: selectLater(l.reportedCommit, l.log.getCommittedID()), DivergedTerm: l.divergedTerm,
 	}
 	if l.leadership != nil {
 		answer.Acknowledged.Index = l.raft.Status().Progress[id].Match
@@ -184,8 +189,12 @@ func (l *loop) recordPeerLog(id uint64, answer peerLog) error {
 	if answer.HasVote && l.isSoleVoter() {
 		return l.replaceOutdatedStore(id)
 	}
+	l.peerLogs[id], l.reportedCommit = answer, selectLater(l.reportedCommit, answer.Committed)
 	l.updateLossSuspicion(id, answer)
-	if l.peerLogs[id] = answer; len(l.peerLogs) < NodeCount-1 {
+	if l.leadership != nil && !l.leadership.hasRecordedLoss && l.hasUnrecordedDivergence() {
+		l.leadership.cancel() // The next leader records the loss before it starts the services.
+	}
+	if len(l.peerLogs) < NodeCount-1 {
 		return nil
 	}
 	floor, term := computeRecovery(l.log, l.peerLogs)
@@ -194,6 +203,9 @@ func (l *loop) recordPeerLog(id uint64, answer peerLog) error {
 		// may name an entry that no longer exists. A restart of this node
 		// would compute the lower one too.
 		if floor.last.isBefore(l.floor.last) {
+			if l.isCatchingUp() {
+				l.skipTerms()
+			}
 			l.floor.last = floor.last
 		}
 		return nil
@@ -463,6 +475,12 @@ func (l *loop) applyEntry(entry *raftpb.Entry) error {
 func (l *loop) publishState() {
 	l.node.isSoleVoter.Store(l.leadership != nil && l.isGrowing())
 	report := Report{Role: RoleFollower, Term: l.log.hardState.GetTerm(), AppliedIndex: l.log.applied.GetIndex(), LogBytes: l.log.sizeBytes}
+	report.AppliedTerm = l.log.applied.GetTerm()
+	for id := uint64(1); id <= NodeCount; id++ {
+		if remote := l.node.peers[id]; remote != nil && remote.report.Load().Role == RoleUnreachable {
+			report.UnreachablePeer = id
+		}
+	}
 	report.Unfit, report.Damage = l.ineligibility, l.damage.String()
 	if l.log.damage != nil {
 		report.LogGap = l.log.damage.Error()

@@ -26,8 +26,11 @@ const (
 
 const acceptLossAdvice = "repeat this command with --accept-loss"
 
-// errTwoIncompleteNodes is the cause of a loss that no node has observed directly.
-var errTwoIncompleteNodes = errors.New("two nodes had an empty disk or a damaged log at the same time")
+// The causes of a loss that no disk shows.
+var (
+	errTwoIncompleteNodes = errors.New("no node had shown that it had them, since two had an empty or outdated disk or a damaged log")
+	errMissingCommit      = errors.New("a node had confirmed writes that neither other node has")
+)
 
 // isIncomplete reports whether the node may lack entries that it has acknowledged.
 func (l *loop) isIncomplete() bool { return l.log.applied.GetIndex() == 0 || l.log.damage != nil }
@@ -39,21 +42,37 @@ func (l *loop) updateLossSuspicion(id uint64, answer peerLog) {
 	switch {
 	case l.suspectsLoss || l.leadership != nil: // A leader has every confirmed write.
 	case l.isIncomplete() && answer.IsIncomplete:
-		l.suspectsLoss = true
-		l.node.peers[getThirdNode(l.node.id, id)].inbound.replace(nil) // That node greets again.
+		l.suspectLoss(getThirdNode(l.node.id, id))
 	case answer.SuspectsLoss:
 		// The new nodes of a growth are empty too.
 		l.suspectsLoss = answer.MayHaveVoted || !l.isGrowing()
 	}
 }
 
+// suspectLoss makes the next leader record a loss. Node id is the peer that may not know of it yet.
+func (l *loop) suspectLoss(id uint64) {
+	l.suspectsLoss = true
+	l.node.peers[id].inbound.replace(nil) // That node greets again.
+	if !l.isGrowing() && l.node.GetMembership().MayHaveVoted {
+		l.skipTerms()
+	}
+}
+
 // recordSuspectedLoss runs when the node has won an election, before it sends anything as the leader.
 func (l *loop) recordSuspectedLoss() error {
-	if !l.suspectsLoss {
+	var cause error
+	switch {
+	case l.suspectsLoss:
+		cause = errTwoIncompleteNodes
+	case l.log.getLastID().isBefore(l.reportedCommit) && l.reportedCommit.Term < l.leadership.term:
+		cause = errMissingCommit
+	case l.hasUnrecordedDivergence():
+		cause = errDivergedNode
+	default:
 		return nil
 	}
-	l.suspectsLoss = false
-	return l.log.disk.RecordLoss(errTwoIncompleteNodes)
+	l.suspectsLoss, l.leadership.hasRecordedLoss = false, true
+	return l.log.disk.RecordLoss(cause)
 }
 
 // checkRemainingLogs returns an error if a node other than excluded may have lost entries
@@ -72,6 +91,24 @@ func (s Status) checkRemainingLogs(excluded uint64) error {
 	return nil
 }
 
+// checkRemainingComplete returns an error unless the nodes other than excluded have shown that they
+// have every confirmed write. A leader has them all, whatever the other node lacks.
+func (s Status) checkRemainingComplete(excluded uint64) error {
+	if slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Node != excluded && node.Role == RoleLeader }) {
+		return nil
+	}
+	if err := s.checkRemainingLogs(excluded); err != nil {
+		return err
+	}
+	for _, node := range s.Nodes {
+		if node.Node != excluded && !node.isComplete() {
+			return fmt.Errorf("node %d has the role %q, so only node %d may have some confirmed writes; if no disk is an older image, "+
+				"first run `vostok relay node continue --disks-are-current`; otherwise %s", node.Node, node.Role, excluded, s.adviseOnLoss(excluded))
+		}
+	}
+	return nil
+}
+
 func (s Status) adviseOnLoss(excluded uint64) string {
 	if s.Nodes[excluded-1].Role == RoleUnreachable {
 		return fmt.Sprintf("start node %d or, if it is lost, %s", excluded, acceptLossAdvice)
@@ -83,11 +120,11 @@ func (s Status) adviseOnLoss(excluded uint64) string {
 // write intact. It reads their whole stores, and repairs them from any running node.
 func (n *Node) verifyRemainingNodes(ctx context.Context, excluded uint64) error {
 	status, remaining := n.GetStatus(), []uint64{n.id, getThirdNode(n.id, excluded)}
-	// A leader has every confirmed write, whatever the other node lacks.
+	if err := status.checkRemainingComplete(excluded); err != nil {
+		return err
+	}
 	if index := slices.IndexFunc(remaining, func(id uint64) bool { return status.Nodes[id-1].Role == RoleLeader }); index >= 0 {
 		remaining = remaining[index:][:1]
-	} else if err := status.checkRemainingLogs(excluded); err != nil {
-		return err
 	}
 	for _, id := range remaining {
 		var damage string
@@ -137,7 +174,7 @@ func (n *Node) probePeers() bool {
 // checkComplete answers probePeers.
 func (n *Node) checkComplete(context.Context, struct{}) (isComplete bool, _ error) {
 	err := n.call(func(l *loop) error {
-		isComplete = !l.isIncomplete() && l.hasVote() && !l.isGrowing() && l.log.disk.GetDamage().Rows == ""
+		isComplete = n.state.Load().isComplete() && l.hasVote() && !l.isGrowing() && l.log.disk.GetDamage().Rows == ""
 		return nil
 	})
 	return err == nil && isComplete, err

@@ -141,17 +141,19 @@ func TestRedundancyNeedsNodesThatAgreeAndAreCurrent(t *testing.T) {
 		third    Report
 		expected bool
 	}{
-		"agreement":      {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedIndex: 9000}, true},
-		"later term":     {Report{Role: RoleFollower, Leader: 1, Term: 7, AppliedIndex: 9000}, false},
-		"no leader":      {Report{Role: RoleFollower, Term: 5, AppliedIndex: 9000}, false},
-		"other leader":   {Report{Role: RoleFollower, Leader: 2, Term: 5, AppliedIndex: 9000}, false},
-		"slightly ahead": {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedIndex: 9010}, true},
-		"far behind":     {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedIndex: 7000}, false},
-		"catching up":    {Report{Role: RoleCatchingUp, Leader: 1, Term: 5, AppliedIndex: 9000}, false},
+		"agreement":      {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedTerm: 5, AppliedIndex: 9000}, true},
+		"later term":     {Report{Role: RoleFollower, Leader: 1, Term: 7, AppliedTerm: 7, AppliedIndex: 9000}, false},
+		"no leader":      {Report{Role: RoleFollower, Term: 5, AppliedTerm: 5, AppliedIndex: 9000}, false},
+		"other leader":   {Report{Role: RoleFollower, Leader: 2, Term: 5, AppliedTerm: 5, AppliedIndex: 9000}, false},
+		"slightly ahead": {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedTerm: 5, AppliedIndex: 9010}, true},
+		"far behind":     {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedTerm: 5, AppliedIndex: 7000}, false},
+		"earlier entry":  {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedTerm: 4, AppliedIndex: 9000}, false},
+		"cut link":       {Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedTerm: 5, AppliedIndex: 9000, UnreachablePeer: 2}, false},
+		"catching up":    {Report{Role: RoleCatchingUp, Leader: 1, Term: 5, AppliedTerm: 5, AppliedIndex: 9000}, false},
 	} {
 		status := Status{Nodes: []NodeStatus{
-			{Report: Report{Role: RoleLeader, Leader: 1, Term: 5, AppliedIndex: 9000}},
-			{Report: Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedIndex: 9000}},
+			{Report: Report{Role: RoleLeader, Leader: 1, Term: 5, AppliedTerm: 5, AppliedIndex: 9000}},
+			{Report: Report{Role: RoleFollower, Leader: 1, Term: 5, AppliedTerm: 5, AppliedIndex: 9000}},
 			{Report: test.third},
 		}}
 		if actual := status.IsRedundant(); actual != test.expected {

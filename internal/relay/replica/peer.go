@@ -309,7 +309,7 @@ func (n *Node) receiveMessages(remote *peer, inbound *inboundStream, source *cha
 			// this message, and was answered without it.
 			if remote.inbound.holds(inbound.connection) {
 				remote.lastMessageAt = time.Now()
-				l.step(message)
+				return l.receive(message)
 			}
 			return nil
 		})

@@ -35,6 +35,10 @@ type peerLog struct {
 	MayHaveVoted bool `json:"may_have_voted,omitempty"`
 	IsIncomplete bool `json:"is_incomplete,omitempty"`
 	SuspectsLoss bool `json:"suspects_loss,omitempty"`
+	// Committed is the latest entry that the peer knows to be committed, even if it lacks it.
+	Committed entryID `json:"committed"`
+	// DivergedTerm, unless 0, is the last committed term of a store that the peer has given up; see divergence.go.
+	DivergedTerm uint64 `json:"diverged_term,omitempty"`
 }
 
 // voteFloor bounds what a node may have promised before it started.
@@ -53,9 +57,7 @@ func computeRecovery(log *diskLog, peers map[uint64]peerLog) (floor voteFloor, t
 	hasLostEntries := false
 	for _, peer := range peers {
 		floor.term = max(floor.term, peer.Term)
-		if floor.last.isBefore(peer.Last) {
-			floor.last = peer.Last
-		}
+		floor.last = selectLater(floor.last, peer.Last)
 		if peer.Acknowledged.Index > log.hardState.GetCommit() && !log.contains(peer.Acknowledged) {
 			hasLostEntries = true
 		}

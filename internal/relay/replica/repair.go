@@ -59,8 +59,18 @@ func retryRepairs(ctx context.Context, damageFound <-chan struct{}, initialDelay
 	}
 }
 
-// Repair asks each running peer once for the blobs that are known to be damaged.
-func (n *Node) Repair(ctx context.Context) { n.repairFromPeers(ctx, n.GetDisk()) }
+// Repair asks each running peer once for the blobs that are known to be damaged, and returns those that
+// still are. With RefuseLoss it returns an error instead if a peer may have an intact copy of one.
+func (n *Node) Repair(ctx context.Context, policy LossPolicy) ([]store.BlobID, error) {
+	disk := n.GetDisk()
+	irreparableCount := n.repairFromPeers(ctx, disk)
+	damaged := disk.ListDamagedBlobs()
+	if ctx.Err() == nil && policy == RefuseLoss && len(damaged) > irreparableCount {
+		return nil, fmt.Errorf("another node may have intact copies of %d damaged messages or parts of them; start all three nodes or, if one is lost, %s",
+			len(damaged)-irreparableCount, acceptLossAdvice)
+	}
+	return damaged, ctx.Err()
+}
 
 // repairFromPeers also marks the blobs that both peers have damaged too, and returns
 // their number. A growing relay counts on no peer that has not supplied a copy.

@@ -39,6 +39,8 @@ func (n *Node) retire(_ context.Context, request retirement) (_ struct{}, refusa
 		case stored == request.Reason:
 		case stored != "":
 			refusal = errors.New(stored)
+		case request.MaxTerm != 0 && l.raft == nil: // Its disk may be empty or old, and so may its term.
+			refusal = errors.New("the node is waiting for its peers after a start, so the leader may have changed; start all three nodes")
 		case request.MaxTerm != 0 && term > request.MaxTerm:
 			refusal = fmt.Errorf("the leader has changed (term %d, expected %d); try again", term, request.MaxTerm)
 		case request.MaxTerm != 0 && n.isCommandRunning.Load():
@@ -93,7 +95,7 @@ func (n *Node) RetirePeers(ctx context.Context, onlyIfGrowing bool) (unreachable
 		case l.raft == nil || n.GetMembership().Retirement != "":
 		case l.raft.BasicStatus().RaftState == raft.StateLeader:
 			request.MaxTerm, isSoleVoter = l.raft.BasicStatus().GetTerm(), l.isSoleVoter()
-		case !l.isIncomplete():
+		case n.state.Load().isComplete():
 			request.MaxTerm = n.openRetirementTerm
 		}
 		return nil

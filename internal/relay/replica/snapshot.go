@@ -166,7 +166,9 @@ func (n *Node) acceptSnapshot(message *raftpb.Message, archive *tar.Reader) (err
 	}
 	message.Snapshot = &raftpb.Snapshot{Metadata: applied}
 	return n.call(func(l *loop) error {
-		l.step(message)
+		if err := l.receive(message); err != nil {
+			return err
+		}
 		return l.processReady()
 	})
 }

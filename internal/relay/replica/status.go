@@ -33,7 +33,11 @@ type Report struct {
 	Leader       uint64 `json:"leader"`
 	Term         uint64 `json:"term"`
 	AppliedIndex uint64 `json:"applied_index"`
-	LogBytes     int64  `json:"log_bytes"`
+	// AppliedTerm is below Term until the node has applied an entry of the current leader.
+	AppliedTerm uint64 `json:"applied_term"`
+	LogBytes    int64  `json:"log_bytes"`
+	// UnreachablePeer is a node to which this one has no connection, or 0.
+	UnreachablePeer uint64 `json:"unreachable_peer,omitempty"`
 	// Problem says why a peer is unreachable.
 	Problem string `json:"problem,omitempty"`
 	// Unfit says why the node leaves the leadership to the others.
@@ -42,6 +46,12 @@ type Report struct {
 	Damage string `json:"damage,omitempty"`
 	// LogGap says why the log lacks entries that the node may have acknowledged, until it has caught up.
 	LogGap string `json:"log_gap,omitempty"`
+}
+
+// isComplete reports whether the node has shown that it has every entry that it has ever acknowledged:
+// its recovery has ended, and it has caught up.
+func (r Report) isComplete() bool {
+	return (r.hasVote() || r.Role == RoleLearner) && r.AppliedIndex > 0 && r.LogGap == ""
 }
 
 // roundProgress returns r without the detail that is not worth waking a peer for.
@@ -73,13 +83,14 @@ func (s Status) IsRedundant() bool {
 	return s.areAllCurrent() && !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.Unfit == IneligibleFull })
 }
 
-// areAllCurrent reports whether one node leads and two follow with intact data. The reports
-// differ in age, so they must agree on the term and on its leader. A follower that is far
-// behind could commit nothing for minutes.
+// areAllCurrent reports whether one node leads and two follow with intact data, and each reaches
+// both others. The reports differ in age, so they must agree on the term and on its leader. A follower
+// that is far behind could commit nothing for minutes.
 func (s Status) areAllCurrent() bool {
 	roleCounts := map[Role]int{}
 	for _, node := range s.Nodes {
-		if node.Leader == 0 || node.Damage != "" || slices.ContainsFunc(s.Nodes, func(other NodeStatus) bool {
+		isCurrent := node.Leader != 0 && node.AppliedTerm == node.Term && node.UnreachablePeer == 0 && node.Damage == ""
+		if !isCurrent || slices.ContainsFunc(s.Nodes, func(other NodeStatus) bool {
 			return other.Leader != node.Leader || other.Term != node.Term || other.AppliedIndex > node.AppliedIndex+maxRedundantLagEntries
 		}) {
 			return false

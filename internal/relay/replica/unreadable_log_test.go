@@ -172,6 +172,11 @@ func TestNodeWithAnUnreadableLogCopiesTheStoreOnlyFromTwoCompletePeers(t *testin
 	c.machines[3].files = intactDisk
 	c.start(3)
 	c.waitForRole(2, 3, RoleRecovering)
+	options.Listener = bindSocket(t).Attach()
+	if _, err := Start(options); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("beside nodes that may be old images Start returned %v, expected EIO", err)
+	}
+	c.continueOn(2, RefuseLoss)
 	files := c.machines[1].files
 	badSegments, err := files.List("/store/segments")
 	require.NoError(t, err)

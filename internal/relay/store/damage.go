@@ -214,16 +214,20 @@ func (d *Disk) RepairBlobs(contents map[BlobID][]byte) error {
 	return nil
 }
 
-// AbandonDamagedBlobs gives up the blobs that ListDamagedBlobs names, and returns
+// AbandonDamagedBlobs calls AbandonBlobs for all damaged blobs.
+func (d *Disk) AbandonDamagedBlobs() (count int, err error) {
+	return d.AbandonBlobs(d.ListDamagedBlobs())
+}
+
+// AbandonBlobs gives up ids, which ListDamagedBlobs has named, and returns
 // their number. They stop counting as damage, and reading a damaged range gives
 // ErrBlobLost. The other ranges, which may be other mailboxes' updates, stay readable.
 // The next [Store.BeginEpoch] on this Disk begins a new lineage.
-func (d *Disk) AbandonDamagedBlobs() (count int, err error) {
+func (d *Disk) AbandonBlobs(ids []BlobID) (count int, err error) {
 	if err := d.gate.enter(); err != nil {
 		return 0, err
 	}
 	defer d.gate.leave()
-	ids := d.ListDamagedBlobs()
 	var blobs []locatedBlob
 	var destinations []segment.Location
 	abandonedRows := make([][]byte, len(ids))
