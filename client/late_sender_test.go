@@ -154,3 +154,22 @@ func requireUpdatesAtASharedAddress(t *testing.T, contactCount int) [][]byte {
 	}
 	return updates
 }
+
+func TestImportAfterTheDrainDoesNotLeaveOutAnEarlierSender(t *testing.T) {
+	testutil.SkipIfShort(t)
+	const day = 24 * time.Hour
+	f := startMoveFixture(t, 3)
+	user, sender := f.createUser(0), f.createStaleContact("sender@relay3.test")
+	f.createContactOf(user, 2)
+	oldCertificate := f.parseCertificate(user.ExportContact())
+	f.requireQueued(user.Move(t.Context(), f.Domain(1), client.MoveOptions{Now: true}))
+	f.WaitUntilSettled()
+	f.Clock().Jump(day)
+	user.requireSync()
+	f.writeToFirstAddress(sender, oldCertificate)
+	f.WaitUntilSettled()
+	f.Clock().Jump(31 * day)
+	_, err := user.ImportContacts(bytes.NewReader(vcard.Format(vcard.Card{Certificate: sender.Certificate})))
+	f.requireSuccess(err)
+	f.requireUpdateCount(user, sender, 1)
+}

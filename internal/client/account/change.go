@@ -329,24 +329,30 @@ func (s *State) GetLatestListTime() time.Time {
 	return latest.Time()
 }
 
-// ListChangesSince returns the changes of the list that are dated at or after since,
-// without the creation of the account.
-func (s *State) ListChangesSince(since time.Time) []Change {
-	return slices.DeleteFunc(slices.Clone(s.Changes[1:]), func(change Change) bool {
-		return !change.editsList() || change.Time.Time().Before(since)
-	})
+// FindFirstChangeSince returns the index of the first change of the list that is dated at or after since,
+// or len(s.Changes). All that follow it are later, even if a wrong clock has dated them earlier.
+func (s *State) FindFirstChangeSince(since time.Time) int {
+	for index, change := range s.Changes {
+		if index > 0 && change.editsList() && !change.Time.Time().Before(since) {
+			return index
+		}
+	}
+	return len(s.Changes)
 }
 
-// ListAddressesSince returns the addresses that were in the list after a change that
-// is dated at or after since: the current ones first, then the others, newest first.
+// ListChangesSince returns the changes of the list from FindFirstChangeSince on.
+func (s *State) ListChangesSince(since time.Time) []Change {
+	return slices.DeleteFunc(slices.Clone(s.Changes[s.FindFirstChangeSince(since):]), func(change Change) bool { return !change.editsList() })
+}
+
+// ListAddressesSince returns the addresses that were in the list after one of
+// ListChangesSince: the current ones first, then the others, newest first.
 func (s *State) ListAddressesSince(since time.Time) []address.Address {
 	addresses := s.ListAddresses()
-	for count := len(s.Changes) - 1; count > 1; count-- {
-		if change := s.Changes[count-1]; change.editsList() && !change.Time.Time().Before(since) {
-			for _, mailbox := range computeList(s.Changes[:count]) {
-				if !slices.Contains(addresses, mailbox) {
-					addresses = append(addresses, mailbox)
-				}
+	for count, first := len(s.Changes)-1, s.FindFirstChangeSince(since); count > first; count-- {
+		for _, mailbox := range computeList(s.Changes[:count]) {
+			if !slices.Contains(addresses, mailbox) {
+				addresses = append(addresses, mailbox)
 			}
 		}
 	}

@@ -110,9 +110,15 @@ func (s *State) GetSalt() (salt cert.Salt) {
 // Those must reach no later address as they are, neither by an upload nor by a drain: whoever the list is hidden
 // from could query for them. That includes a change of an earlier release, which has no salt.
 func (s *State) PredatesSalt(mailbox address.Address) bool {
+	return s.predatesChange(mailbox, Change.Hides)
+}
+
+// predatesChange reports whether a change satisfies matches, and mailbox was added neither by the last
+// such change nor with knowledge of it.
+func (s *State) predatesChange(mailbox address.Address, matches func(Change) bool) bool {
 	addedIndex := s.FindAddition(mailbox)
 	for index, change := range slices.Backward(s.Changes) {
-		if change.Hides() {
+		if matches(change) {
 			return addedIndex < index || addedIndex > index && s.Changes[addedIndex].Sequence <= index
 		}
 	}

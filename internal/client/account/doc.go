@@ -9,9 +9,9 @@
 // # Format
 //
 // The state is a JSON object with format 1. It has up to 1,000 changes; the devices; the
-// summary, closed deliveries and reopenings of the newest version; the latest 500 blocks and
-// 500 deletions of contacts; and the Message-IDs of the latest 200 messages that were cancelled
-// unsent.
+// publication time, summary, closed deliveries and reopenings of the newest version; the latest
+// 500 blocks and 500 deletions of contacts; and the Message-IDs of the latest 200 messages that
+// were cancelled unsent.
 //
 // A change hides the list if it is unforwarded or retires_locator. It also has the inputs of
 // the certificate's delivery notation (package cert), so that all devices sign equal bytes:

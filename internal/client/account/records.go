@@ -93,14 +93,11 @@ func (s *State) GetLocatorRotationID() string {
 }
 
 // IsListHiddenFromWriter reports whether the locator was retired, and someone who writes to
-// recipients shows no knowledge of any address that the account has had since.
+// recipients names no address that only the current locator has named.
 func (s *State) IsListHiddenFromWriter(recipients []address.Address) bool {
-	for _, change := range slices.Backward(s.Changes) {
-		if change.RetiresLocator {
-			return !slices.ContainsFunc(s.ListAddressesSince(change.Time.Time()), func(later address.Address) bool { return slices.Contains(recipients, later) })
-		}
-	}
-	return false
+	return s.GetLocatorRotationID() != "" && !slices.ContainsFunc(recipients, func(mailbox address.Address) bool {
+		return !s.predatesChange(mailbox, func(change Change) bool { return change.RetiresLocator })
+	})
 }
 
 // HasSiblings reports whether a second device was ever linked.

@@ -21,6 +21,8 @@ type Release struct {
 	Version uint32 `json:"version"`
 	// IsVerified means that the list was in doubt, and that a device has seen it working.
 	IsVerified bool `json:"is_verified,omitempty"`
+	// PublishedAt is the time of the first upload. It is zero if that was at about the date of the change.
+	PublishedAt Timestamp `json:"published_at,omitempty"`
 	// Summary, if set, keeps a device that finds no evidence from sending the set again.
 	Summary *Summary `json:"summary,omitempty"`
 	// LacksIDs means that updates were sent without IDs: by an earlier release, or through a stock relay.
@@ -69,6 +71,9 @@ func (r *Release) merge(other Release) (hasChanged bool) {
 	if other.IsVerified && !r.IsVerified {
 		r.IsVerified, hasChanged = true, true
 	}
+	if other.PublishedAt > r.PublishedAt {
+		r.PublishedAt, hasChanged = other.PublishedAt, true
+	}
 	if other.LacksIDs && !r.LacksIDs {
 		r.LacksIDs, hasChanged = true, true
 	}
@@ -95,6 +100,9 @@ func (r Release) appendDigest(data []byte) []byte {
 	}
 	if r.LacksIDs {
 		data = append(data, 2)
+	}
+	if r.PublishedAt != 0 {
+		data = binary.BigEndian.AppendUint64(append(data, 4), uint64(r.PublishedAt))
 	}
 	data = r.Closed.Append(data)
 	for _, reopening := range r.Reopenings {

@@ -82,19 +82,17 @@ func (a *Account) listSparedTags(replaced []release.Tag, answers []Answer, timer
 // canSupersedeByRecord reports whether the holders of the burst's older versions are certain to
 // read the release record. That needs a lease, and a record relay that all versions share.
 func (a *Account) canSupersedeByRecord(timers Timers) bool {
-	shared, start := slices.Clone(a.State.ListRecordRelays()), a.State.GetLatestListTime().Add(-timers.Hold)
-	for index, change := range a.State.Changes {
-		if index > 0 && !change.Time.Time().Before(start) {
-			earlier := (&account.State{Changes: a.State.Changes[:index+1]}).ListRecordRelays()
-			shared = slices.DeleteFunc(shared, func(host string) bool { return !slices.Contains(earlier, host) })
-		}
+	shared := slices.Clone(a.State.ListRecordRelays())
+	for index := a.State.FindFirstChangeSince(a.State.GetLatestListTime().Add(-timers.Hold)); index < len(a.State.Changes); index++ {
+		earlier := (&account.State{Changes: a.State.Changes[:index+1]}).ListRecordRelays()
+		shared = slices.DeleteFunc(shared, func(host string) bool { return !slices.Contains(earlier, host) })
 	}
 	return a.State.HasLease() && len(shared) > 0
 }
 
 // HaveUploadsExpired reports whether a contact who turns up at now needs a reopening to get the update.
 func (a *Account) HaveUploadsExpired(now time.Time) bool {
-	return now.Sub(a.State.GetLatestListTime()) > timing.UploadLifetime
+	return now.Sub(a.GetPublicationTime()) > timing.UploadLifetime
 }
 
 // ComputeLateSenderScope returns the scope of that reopening for the address with tag. It differs

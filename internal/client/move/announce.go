@@ -250,11 +250,14 @@ func (p *reconciliation) announceVersion(ctx context.Context) (next time.Time, e
 	if _, isRelayFailure := errors.AsType[profile.RelayFailure](queryErr); queryErr != nil && !isRelayFailure {
 		return time.Time{}, queryErr
 	}
-	awaitsFailover := p.endHoldAfterLostBurst(ctx)
+	awaitsFailover, wasPublished := p.endHoldAfterLostBurst(ctx), p.evidence.IsPublished(p.account)
 	failure, err := p.uploadPending(ctx)
 	if err == nil && p.assessment.IsDueOnDevice(p.getTime()) {
 		failure, err = p.sendFromDevice(ctx)
 		p.assess()
+	}
+	if !wasPublished && p.evidence.IsPublished(p.account) {
+		p.account.RecordPublication(p.getTime())
 	}
 	var needsCheck bool
 	if err == nil {

@@ -97,10 +97,7 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	if err != nil {
 		return err
 	}
-	expiredAt := a.State.GetLatestListTime().Add(timing.StockRetention)
-	if contact.LastSeen.After(expiredAt) {
-		return nil // The contact's earlier message had this effect, or made them a late contact.
-	}
+	expiredAt := a.GetPublicationTime().Add(timing.StockRetention)
 	isRemoved := func(removed profile.Address) bool { return slices.Contains(chat.ListKnownAddresses(message), removed) }
 	now := c.Records.GetCorrectedTime(&a.Account)
 	if now.Before(expiredAt) || !slices.ContainsFunc(a.State.ListRemovedAddresses(), isRemoved) {
@@ -122,6 +119,8 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	switch {
 	case len(scopes) > 0 && message.Date.Before(expiredAt):
 		return nil
+	case len(scopes) > 0 && contact.LastSeen.After(expiredAt):
+		return nil // The contact's earlier message had this effect, or made them a late contact.
 	case len(scopes) == 0 && a.HaveUploadsExpired(now) && !a.State.IsListHiddenFromWriter(chat.ListKnownAddresses(message)):
 		// Otherwise the sender would be left out, although their message came during the drain.
 		sender, _, err := tx.GetContact(message.Sender.Fingerprint())
