@@ -21,3 +21,11 @@ func (s *State) migrateAnnouncements(announcements []formerAnnouncement) {
 		}
 	}
 }
+
+// dropOversizedSummary removes a summary of 013c8072 that may leave no room in the account record. A device
+// that has the evidence writes another.
+func (s *State) dropOversizedSummary() {
+	if summary := s.Release.Summary; summary != nil && len(summary.Undelivered) > MaxSummaryTags {
+		s.Release.Summary = nil
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/record"
 )
 
 // ListRecordRelays returns the domains that keep the account's records whatever
@@ -109,8 +110,19 @@ func (s *State) HasLinkedSiblings(own api.ID) bool {
 }
 
 // MarshalCompressed returns the content of the account record: the output of
-// Marshal, compressed with DEFLATE so that MaxChanges changes fit.
+// Marshal, compressed with DEFLATE so that MaxChanges changes fit. If that exceeds a record, it
+// leaves out Release, whose loss costs at most repeated updates.
 func (s *State) MarshalCompressed() ([]byte, error) {
+	compressed, err := s.compress()
+	if err != nil || len(compressed) <= record.MaxPlaintextSize {
+		return compressed, err
+	}
+	reduced := s.Clone()
+	reduced.Release = Release{}
+	return reduced.compress()
+}
+
+func (s *State) compress() ([]byte, error) {
 	encoded, err := s.Marshal()
 	if err != nil {
 		return nil, err

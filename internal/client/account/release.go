@@ -11,7 +11,7 @@ import (
 // maxReopenings bounds the size of the account record.
 const maxReopenings = 4000
 
-// MaxSummaryTags bounds Summary.Delivered, for the same reason.
+// MaxSummaryTags bounds the tags of a Summary, for the same reason.
 const MaxSummaryTags = 8000
 
 // Release is what the devices tell each other about the announcement of one version.
@@ -38,9 +38,9 @@ type Summary struct {
 	// DeliveredCount is the number of delivery tags that the device knew. Fewer mean
 	// that evidence is missing.
 	DeliveredCount int `json:"delivered_count"`
-	// Delivered has those tags. It is empty above MaxSummaryTags, and from an older release.
+	// Delivered has those tags, or at least one for each contact. It can be empty from an older release.
 	Delivered release.TagSet `json:"delivered,omitempty"`
-	// Undelivered has the addresses of the other contacts, without counters.
+	// Undelivered has, likewise, the addresses of the other contacts, without counters.
 	Undelivered release.TagSet `json:"undelivered,omitempty"`
 }
 

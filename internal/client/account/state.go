@@ -184,6 +184,7 @@ func Parse(data []byte) (*State, error) {
 		return nil, fmt.Errorf("invalid account state: %w", err)
 	}
 	encoded.migrateAnnouncements(encoded.Announcements)
+	encoded.dropOversizedSummary()
 	return encoded.State, nil
 }
 

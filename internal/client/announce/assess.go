@@ -477,40 +477,9 @@ func (e *Evidence) Record(a *Account, assessment *Assessment, now time.Time) {
 	if assessment.Stage != StageServed || len(e.Delivered) == 0 || !isUrgent && now.Sub(e.HoldEnd) < summaryDelay {
 		return
 	}
-	var undelivered []release.Tag
-	for _, contact := range assessment.pending {
-		for _, target := range contact.targets {
-			undelivered = append(undelivered, target.Tag)
-		}
-	}
-	summary := &account.Summary{DeliveredCount: len(e.Delivered), Undelivered: release.NewTagSet(undelivered)}
-	if !e.HasUsedSummary && len(e.Delivered) <= account.MaxSummaryTags {
-		summary.Delivered = e.Delivered
-	}
-	if known := a.State.GetRelease().Summary; known == nil || !slices.Equal(known.Undelivered, summary.Undelivered) || len(summary.Delivered) > len(known.Delivered) {
+	summary := e.buildSummary(assessment)
+	if known := a.State.GetRelease().Summary; known == nil || !slices.Equal(known.Undelivered, summary.Undelivered) ||
+		len(summary.Delivered) > 0 && (len(summary.Delivered) > len(known.Delivered) || summary.DeliveredCount > known.DeliveredCount) {
 		a.State.PutRelease(account.Release{Version: e.Version, Summary: summary, LacksIDs: e.LacksIDs})
 	}
-}
-
-// UseSummary makes missing evidence start no second set. Call it after the relays have answered.
-//
-// A summary may only count its deliveries. If the device has found fewer, the contacts that it
-// does not name as undelivered count as having got the version, until a query says otherwise.
-func (e *Evidence) UseSummary(a *Account, contactIndex *ContactIndex) {
-	summary := a.State.GetRelease().Summary
-	if summary == nil {
-		return
-	}
-	if e.Delivered = e.Delivered.Union(summary.Delivered); len(e.Delivered) >= summary.DeliveredCount || e.HasUsedSummary {
-		return
-	}
-	var assumed []release.Tag
-	for _, contact := range contactIndex.eligible {
-		if !contact.hasTarget(func(target Target) bool { return summary.Undelivered.Contains(target.Tag) }) {
-			for _, target := range contact.current {
-				assumed = append(assumed, target.Tag)
-			}
-		}
-	}
-	e.Delivered, e.HasUsedSummary = e.Delivered.Union(release.NewTagSet(assumed)), true
 }
