@@ -93,7 +93,7 @@ func (l LimitsConfig) GetMemoryBytes() int64 {
 func (s *Server) buildAdmissionServices(set *services) {
 	limits := s.getAdmissionLimits()
 	s.options.Logger.Debug("limits", "memory_bytes", s.getLimits().GetMemoryBytes(), "buffer_bytes", s.computeBufferBytes(), "connections", limits.Connections)
-	set.memory = budget.New(s.computeBufferBytes())
+	set.memory = budget.NewMemory(s.computeBufferBytes())
 	set.gate = admission.New(s.store, s.options.Clock, set.memory, limits)
 }
 

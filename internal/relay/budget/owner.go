@@ -31,6 +31,22 @@ const (
 type Owner struct {
 	Class Class
 	Name  string
+
+	isTransfer bool
+}
+
+// ForTransfer returns the owner that is charged for the files that o sends or receives.
+func (o Owner) ForTransfer() Owner {
+	o.isTransfer = true
+	return o
+}
+
+// getQueueIndex returns the index in Budget.queues.
+func (o Owner) getQueueIndex() int {
+	if o.isTransfer {
+		return int(classCount + o.Class)
+	}
+	return int(o.Class)
 }
 
 // String returns a key that differs for each owner.
@@ -43,20 +59,22 @@ func (o Owner) String() string {
 func IdentifyClient(remoteAddress string) Owner {
 	parsed, err := netip.ParseAddrPort(remoteAddress)
 	if err != nil {
-		return Owner{Stranger, remoteAddress}
+		return Owner{Class: Stranger, Name: remoteAddress}
 	}
 	ip := parsed.Addr().Unmap().WithZone("")
 	if ip.Is4() {
-		return Owner{Stranger, ip.String()}
+		return Owner{Class: Stranger, Name: ip.String()}
 	}
-	return Owner{Stranger, netip.PrefixFrom(ip, ipv6ClientBits).Masked().String()}
+	return Owner{Class: Stranger, Name: netip.PrefixFrom(ip, ipv6ClientBits).Masked().String()}
 }
 
 // IdentifyPeer returns the owner for an authenticated or dialed relay.
-func IdentifyPeer(domain string) Owner { return Owner{Peer, domain} }
+func IdentifyPeer(domain string) Owner { return Owner{Class: Peer, Name: domain} }
 
 // IdentifyAccount returns the owner for an established account.
-func IdentifyAccount(account address.Address) Owner { return Owner{Established, account.String()} }
+func IdentifyAccount(account address.Address) Owner {
+	return Owner{Class: Established, Name: account.String()}
+}
 
 type ownerKey struct{}
 

@@ -81,9 +81,10 @@ func (r *Reservation) expireAfter(duration time.Duration) (isExpired bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	isExpired = duration >= stallTimeout
-	for _, waiting := range b.waiting {
+	for index := range b.queues {
+		waiting := b.queues[index].byRoom
 		// An owner's own waiters do not count: it would only interrupt itself.
-		isContended := len(waiting) > 1 || len(waiting) == 1 && waiting[0] != r.share
+		isContended := len(waiting) > 1 || len(waiting) == 1 && waiting[0].owner.ForTransfer() != r.share.owner.ForTransfer()
 		isExpired = isExpired || isContended && duration >= contendedStallTimeout
 	}
 	if isExpired {

@@ -40,6 +40,10 @@ func (t *Transport) callPeer(ctx context.Context, host string, kind peer.Kind, p
 	switch err = errNativeRefusal; response.Status {
 	case peer.StatusTooLarge:
 		err = fmt.Errorf("%w: %w", err, errTooLarge)
+	case peer.StatusUnavailable:
+		if string(response.Body) != textLocalError {
+			err = fmt.Errorf("%w: %w", err, queue.ErrDestinationBusy)
+		}
 	case peer.StatusUnsupported:
 		err = errUnsupported
 	}

@@ -38,6 +38,8 @@ const (
 	// batchLookupTimeout is how long the DKIM keys of a batch can hold up its stream. A
 	// message whose key comes later is deferred, and finds it cached.
 	batchLookupTimeout = 2 * time.Second
+	// textLocalError is wire format. It is the only text of peer.StatusUnavailable that shows a relay which does not work.
+	textLocalError = "local error, try again later"
 )
 
 // Mailboxes stores received mail.
@@ -147,7 +149,7 @@ func (r *Receiver) classifyError(ctx context.Context, err error) *requestError {
 	if ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
 		r.options.Logger.Error("delivery request failed", "error", err)
 	}
-	return &requestError{peer.StatusUnavailable, "local error, try again later"}
+	return &requestError{peer.StatusUnavailable, textLocalError}
 }
 
 // admitRequest charges the sender's operator. It waits for memory before the body is read,
@@ -161,11 +163,11 @@ func (r *Receiver) admitRequest(ctx context.Context, request peer.Request, isStr
 		return nil, errMessageTooLarge
 	}
 	if request.Length > peer.MaxSmallBytes {
-		amount := 2 * int64(request.Length) // The body, and what is decoded from it.
+		owner, amount := budget.IdentifyPeer(operator), 2*int64(request.Length) // The body, and what is decoded from it.
 		if isStreamed {
-			amount = intake.ReadMemoryBytes
+			owner, amount = owner.ForTransfer(), intake.ReadMemoryBytes
 		}
-		memory, err := r.options.Memory.Reserve(ctx, budget.IdentifyPeer(operator), amount)
+		memory, err := r.options.Memory.Reserve(ctx, owner, amount)
 		if err != nil {
 			return nil, err
 		}

@@ -57,7 +57,11 @@ func (r *Receiver) handleMXDeliv(request *http.Request, interrupt func()) (envel
 	}
 	// The sender is not known yet, so the client's address is charged.
 	ctx := request.Context()
-	memory, err := r.options.Memory.Reserve(ctx, budget.GetOwner(ctx), min(4*request.ContentLength, intake.ReadMemoryBytes))
+	owner, amount := budget.GetOwner(ctx), 4*request.ContentLength
+	if amount > intake.ReadMemoryBytes {
+		owner, amount = owner.ForTransfer(), intake.ReadMemoryBytes
+	}
+	memory, err := r.options.Memory.Reserve(ctx, owner, amount)
 	if err != nil {
 		return envelope.Result{}, err
 	}

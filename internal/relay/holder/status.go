@@ -77,8 +77,8 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 	}
 	maps.DeleteFunc(status.Receipts, func(_ string, position api.Position) bool { return !knowsAllAttempts || position.Epoch == 0 })
 	for target := range u.iterateDestinations {
-		if since := s.options.Queue.GetDestination(target.domain).DownSince; !since.IsZero() {
-			status.Down[target.domain] = api.Duration(wallTime.Sub(since))
+		if state := s.options.Queue.GetDestination(target.domain); !state.DownSince.IsZero() && !state.MayBeBusy {
+			status.Down[target.domain] = api.Duration(wallTime.Sub(state.DownSince))
 		}
 	}
 	for _, tag := range slices.Sorted(maps.Keys(u.exceptions)) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
@@ -182,7 +183,11 @@ func (s *session) writePage(page []entry, items []fetchItem) error {
 		}
 	}
 	if largestSize > 0 || len(page) > maxPageMessages {
-		release, err := s.reserveMemory(int64(len(page))*entryBytes + min(largestSize, store.ChunkBytes) + min(largestSize, maxHeaderBytes))
+		owner := budget.GetOwner(s.ctx)
+		if largestSize > store.ChunkBytes {
+			owner = owner.ForTransfer()
+		}
+		release, err := s.reserveMemoryFor(owner, int64(len(page))*entryBytes+min(largestSize, store.ChunkBytes)+min(largestSize, maxHeaderBytes))
 		if err != nil {
 			return err
 		}

@@ -373,7 +373,12 @@ func (s *session) scan(isLarge bool, read func(store.Reader) error) error {
 // reserveMemory charges byteCount to the session's owner until release is called.
 // Meanwhile a client that stalls loses its connection.
 func (s *session) reserveMemory(byteCount int64) (release func(), err error) {
-	reservation, err := s.Memory.Reserve(s.ctx, budget.GetOwner(s.ctx), byteCount)
+	return s.reserveMemoryFor(budget.GetOwner(s.ctx), byteCount)
+}
+
+// reserveMemoryFor is reserveMemory for owner.
+func (s *session) reserveMemoryFor(owner budget.Owner, byteCount int64) (release func(), err error) {
+	reservation, err := s.Memory.Reserve(s.ctx, owner, byteCount)
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/dsn"
+	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
@@ -35,6 +36,12 @@ const (
 var (
 	lossCount     = counter.New("mark_losses", "Marks that showed that another relay has lost mail of this one.")
 	recoveryCount = counter.New("mark_recoveries", "Marks that confirmed mail whose reply or cursor was lost.")
+
+	shrunkBatchCount     = counter.New("shrunk_batches", "Batches of mail that had less than their full buffer memory.")
+	busyReplyCount       = counter.New("busy_replies", "Batches that a working relay has declined for now.")
+	updateBatchCount     = counter.New("update_batches", "Batches of updates that the queue has sent to other relays.")
+	updateRecipientCount = counter.New("update_batch_recipients", "The recipients in those batches.")
+	expiredCount         = counter.New("expired_updates", "Updates whose lease ended while they were queued.")
 )
 
 // attempt is one step of a stream. Each stream runs one at a time, and only that one
@@ -59,6 +66,8 @@ type attempt struct {
 // destinationError is a failure of the destination, and not of this relay.
 type destinationError struct{ error }
 
+func (e destinationError) Unwrap() error { return e.error }
+
 func (q *Queue) runAttempt(ctx context.Context, s *stream) {
 	a := &attempt{queue: q, stream: s, domain: s.destination.domain, startedAt: q.options.ExpiryClock.Now()}
 	err := a.run(ctx)
@@ -66,8 +75,7 @@ func (q *Queue) runAttempt(ctx context.Context, s *stream) {
 	if failure, isRemote := errors.AsType[destinationError](err); isRemote && ctx.Err() == nil {
 		reason, now := dsn.SanitizeText(failure.Error()), q.options.ExpiryClock.Now()
 		q.mutex.Lock()
-		s.destination.isConnected, s.stallAt = false, time.Time{}
-		if q.markDown(s.destination, reason, now); len(s.sections) > 0 && s.sections[0].entry.terms.Origin.Kind.needsDeferrals() {
+		if q.applyFailure(s, failure.error, reason, now); len(s.sections) > 0 && s.sections[0].entry.terms.Origin.Kind.needsDeferrals() {
 			signalWake(q.hastenCheckpoint) // Only rows are reported as deferred.
 		}
 		q.mutex.Unlock()
@@ -127,6 +135,7 @@ func (a *attempt) run(ctx context.Context) error {
 	if hasEnded := func(each *section) bool { return each.entry.hasLeaseEnded(wallNow, now) }; slices.ContainsFunc(taken, hasEnded) {
 		skipped = slices.DeleteFunc(slices.Clone(taken), func(each *section) bool { return !hasEnded(each) })
 		a.sections = slices.DeleteFunc(slices.Clone(taken), hasEnded)
+		expiredCount.Add(countRecipients(skipped))
 	}
 	switch {
 	case len(a.sections) == 0: // This also deletes the rows that the cursor has passed.
@@ -166,6 +175,13 @@ func (a *attempt) fenceBatch(ctx context.Context) {
 	}
 }
 
+func countRecipients(sections []*section) (recipientCount int) {
+	for _, each := range sections {
+		recipientCount += each.count
+	}
+	return recipientCount
+}
+
 func getLastSequence(sections []*section) uint64 {
 	if len(sections) == 0 {
 		return 0
@@ -183,12 +199,16 @@ func (a *attempt) takeSections(ctx context.Context, sequence uint64) (err error)
 	q.mutex.Lock()
 	isSmall := !s.hasRows() && s.sectionBytes <= SmallBytes
 	q.mutex.Unlock()
-	// A batch is in memory twice: as it was read, and encoded. While memory is short,
-	// batches are small, so slow destinations hold up no small message.
+	// A batch is in memory twice: as it was read, and encoded. It shrinks to the free memory, and
+	// a small one needs none, so slow destinations hold up no small message.
 	owner := budget.IdentifyPeer(a.domain)
-	if !isSmall && limits.batchBytes > 0 {
-		if a.memory, err = q.options.Memory.TryReserve(owner, 2*int64(limits.batchBytes)); err != nil {
-			limits.batchBytes = SmallBytes
+	if s.kind == StreamLarge {
+		owner = owner.ForTransfer()
+	} else if !isSmall {
+		var amount int64
+		if a.memory, amount = q.options.Memory.ReserveAvailable(owner, 2*SmallBytes, 2*int64(limits.batchBytes)); int(amount/2) < limits.batchBytes {
+			limits.batchBytes = max(int(amount/2), SmallBytes)
+			shrunkBatchCount.Add(1)
 		}
 	}
 	var recipientCount, byteCount int
@@ -228,7 +248,8 @@ func (a *attempt) takeSections(ctx context.Context, sequence uint64) (err error)
 	if s.kind == StreamLarge {
 		byteCount = store.ChunkBytes
 	}
-	if a.memory.Shrink(2 * int64(byteCount)); a.memory == nil && len(a.sections) == 1 && byteCount > 2*SmallBytes {
+	if a.memory.Shrink(2 * int64(byteCount)); byteCount > max(limits.batchBytes, 2*SmallBytes) { // One message exceeds the reservation.
+		a.memory.Release()
 		a.memory, err = q.options.Memory.Reserve(ctx, owner, 2*int64(byteCount))
 		return err
 	}
@@ -266,6 +287,9 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 	sent := a.sections[:len(messages)]
 	if s.kind == StreamChat && a.memory == nil {
 		q.watchForStall(s)
+	} else if s.kind == StreamUpdate && len(sent) > 0 {
+		updateBatchCount.Add(1)
+		updateRecipientCount.Add(countRecipients(sent))
 	}
 	reply, err := q.options.Transport.Deliver(ctx, Batch{
 		Domain: a.domain, Stream: s.kind, Messages: messages, Previous: a.start.mark, SettleVersion: a.start.settleVersion,
@@ -326,7 +350,9 @@ func (s *stream) adaptBatchLimit(messageCount int, err error) {
 	case err == nil:
 		s.batchLimit = min(2*s.batchLimit, streamLimits[s.kind].batchMessages)
 	case messageCount == 1:
-		s.singleFailureCount++
+		if !errors.Is(err, ErrDestinationBusy) && !errors.Is(err, network.ErrOverloaded) {
+			s.singleFailureCount++
+		}
 	default:
 		s.batchLimit = messageCount / 2
 	}

@@ -45,6 +45,8 @@ type destination struct {
 	observed chan struct{}
 	// downAt and downSince are the start of the current outage, on both clocks.
 	downAt, downSince time.Time
+	// mayBeBusy is true if the latest failure of that outage is one that a working relay causes under overload.
+	mayBeBusy bool
 	// lastOutage and recoveredAt are as in Destination.
 	lastOutage  time.Duration
 	recoveredAt time.Time
@@ -222,6 +224,7 @@ func (q *Queue) GetDestination(domain string) Destination {
 	state.HasBacklog, state.LastOutage, state.RecoveredAt = d.hasBacklog(q.options.ExpiryClock.Now()), d.lastOutage, d.recoveredAt
 	if !d.downAt.IsZero() {
 		state.DownFor = q.options.ExpiryClock.Now().Sub(d.downAt)
+		state.MayBeBusy = d.mayBeBusy && state.DownFor < timing.OutageThreshold
 	}
 	d.wasReportedClosed = d.wasReportedClosed || state.HasBacklog || !d.downAt.IsZero()
 	return state

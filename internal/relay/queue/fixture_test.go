@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,8 @@ type remote struct {
 	batchVersion, probeVersion uint64
 	// replyDelay is added to the round trip.
 	replyDelay time.Duration
+	// dialErr, unless nil, is the result of each request, and batchErr that of each with messages.
+	dialErr, batchErr error
 }
 
 // fixture is a Queue on a store in memory, in virtual time. It is the queue's Transport,
@@ -201,6 +204,8 @@ func (f *fixture) Deliver(ctx context.Context, batch Batch) (reply Reply, err er
 		}
 		if r.isDead || r.isUnknown && batch.IsKnownDomain || r.isSilent || f.isCutOff || slices.Contains(texts, "poison") {
 			err = errConnectionRefused
+		} else if r.dialErr != nil || r.batchErr != nil && len(batch.Messages) > 0 {
+			err = cmp.Or(r.dialErr, r.batchErr)
 		} else if reply = f.receiveBatch(r, batch, texts); r.losesReplies {
 			reply, err = Reply{}, io.ErrUnexpectedEOF
 		}

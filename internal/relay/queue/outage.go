@@ -2,9 +2,11 @@ package queue
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/timing"
 )
@@ -53,6 +55,20 @@ func (q *Queue) loadOutages(reader store.Reader, now time.Time) error {
 func (q *Queue) markDownWithResults(d *destination, reason string, now time.Time) {
 	q.markDown(d, reason, now)
 	d.isConnected, d.pingAt = true, now.Add(d.computeBackoffLimit(now))
+}
+
+// applyFailure follows an attempt of s that has failed with err. The caller holds q.mutex.
+func (q *Queue) applyFailure(s *stream, err error, reason string, now time.Time) {
+	d := s.destination
+	if s.stallAt = (time.Time{}); errors.Is(err, ErrDestinationBusy) && !q.isBlockedLocked(d.domain) {
+		busyReplyCount.Add(1)
+		q.markUp(d, now)
+		d.isConnected, d.lastDeferral = true, reason
+		return
+	}
+	q.markDown(d, reason, now)
+	// Anything in front of a dead relay can turn a connection away in the same manner.
+	d.isConnected, d.mayBeBusy = false, errors.Is(err, network.ErrOverloaded)
 }
 
 // computeBackoffLimit returns the longest pause before the next attempt after a failure.

@@ -73,7 +73,10 @@ func (q *Queue) schedule(d *destination, now time.Time) {
 		}
 		if s.isRunning && !s.stallAt.IsZero() && isDue(s.stallAt) {
 			s.stallAt, d.isConnected = time.Time{}, false
-			q.markDown(d, "no answer", now)
+			if d.downAt.IsZero() {
+				q.markDown(d, "no answer", now)
+				d.mayBeBusy = true // The attempt fails unless the destination shows progress.
+			}
 		}
 	}
 	if !d.downAt.IsZero() && !d.isOutageLong && isMonitored && isDue(d.downAt.Add(timing.OutageThreshold)) {
@@ -156,7 +159,7 @@ func (q *Queue) endAttempt(s *stream, hasFailed bool, now time.Time) {
 // markDown starts or continues an outage. The caller holds q.mutex.
 func (q *Queue) markDown(d *destination, reason string, now time.Time) {
 	d.wakeObservers()
-	if d.lastError, d.observedAt = reason, now; !d.downAt.IsZero() {
+	if d.lastError, d.observedAt, d.mayBeBusy = reason, now, false; !d.downAt.IsZero() {
 		return
 	}
 	d.downAt, d.downSince = now, q.options.Clock.Now()

@@ -82,4 +82,7 @@ type Destination struct {
 	RecoveredAt time.Time
 	// DownFor is the time since DownSince, on the expiry clock.
 	DownFor time.Duration
+	// MayBeBusy is true if the outage is shorter than timing.OutageThreshold, and the destination has
+	// turned the latest attempt away as overloaded or is still serving it.
+	MayBeBusy bool
 }

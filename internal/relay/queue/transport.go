@@ -179,6 +179,10 @@ type Reply struct {
 	Position api.Position
 }
 
+// ErrDestinationBusy is wrapped by the error for a batch that a working relay has declined for now, in an
+// authenticated reply. It is no outage.
+var ErrDestinationBusy = errors.New("the destination is busy")
+
 // Transport carries messages to other relays.
 type Transport interface {
 	// Deliver sends batch. An error means that the destination as a whole is failing;

@@ -44,7 +44,7 @@ func (c *Conn) ReadMessage(ctx context.Context, database *store.Store, memory *b
 		return message, err
 	}
 	beforeLarge()
-	if message.Reservation, err = memory.Reserve(ctx, budget.GetOwner(ctx), intake.ReadMemoryBytes); err != nil {
+	if message.Reservation, err = memory.Reserve(ctx, budget.GetOwner(ctx).ForTransfer(), intake.ReadMemoryBytes); err != nil {
 		return nil, err
 	}
 	defer c.Watch(message.Reservation)()
