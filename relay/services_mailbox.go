@@ -33,6 +33,7 @@ func (s *Server) buildMailboxServices(ctx context.Context, set *services) error 
 	dependencies := mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,
 		Limits: s.config.getMailboxLimits(s.getLimits()), GetClosingDate: shutdown.GetClosingDate, MemoryBytes: s.config.Limits.GetMemoryBytes() / mailboxMemoryDivisor,
+		RunLookups: set.gate.RunLookups,
 	}
 	set.mailboxes = mailbox.New(dependencies)
 	if err := errors.Join(s.store.View(ctx, importer.CheckFinished), s.skipReservedUIDs(ctx), set.mailboxes.Load(ctx)); err != nil {

@@ -67,6 +67,8 @@ type Gate struct {
 	sharedWork     *ratelimit.Limiter[struct{}]
 	connections    connectionTable
 
+	peerLookups, ownLookups lookupShare
+
 	refusedConnections, refusedLogins, refusedSignUps atomic.Uint64
 	// overloadedAt is when the limit on connections last affected a client, or nil.
 	overloadedAt atomic.Pointer[time.Time]
@@ -84,6 +86,7 @@ func New(database *store.Store, timeSource *clock.Clock, memory *budget.Budget, 
 		signUps:       ratelimit.New[budget.Owner](timeSource, 1, time.Hour),
 		failedLogins:  ratelimit.New[budget.Owner](timeSource, 1, time.Hour),
 	}
+	gate.peerLookups.slots, gate.ownLookups.slots = newProcessorBudget(), newProcessorBudget()
 	gate.connections.initialize(timeSource, func() { gate.overloadedAt.Store(new(timeSource.Now())) })
 	gate.SetLimits(limits)
 	return gate

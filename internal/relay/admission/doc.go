@@ -30,6 +30,10 @@
 // commands, scans, decoding and recipients share a fifth of the processors; past 100 commands a
 // second each, they share 20,000 per processor.
 //
+// The delivery queries of all other relays get half of the processors, in turns of 5 ms per
+// operator, and so do this relay's own. While users wait for a processor, a pause as long as the
+// turn follows each. What a query has not reached after 3 s is answered with retry_after.
+//
 // # Connections
 //
 // The reserve of descriptors is 1,024 and an eighth of the process's limit, but at most half of

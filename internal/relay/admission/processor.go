@@ -47,6 +47,8 @@ type processorQueue struct {
 	mutex      sync.Mutex
 	windowEnd  time.Time
 	isYielding bool
+	// waitedAt is the latest start of a wait.
+	waitedAt time.Time
 	// grantedCount counts the waiters that have their turn and have not run yet. Each passes it on.
 	grantedCount int
 	// lanes take turns. They include every lane with a waiter.
@@ -81,6 +83,7 @@ func (q *processorQueue) waitForTurn(own *lane, enqueue func() *waiter) bool {
 			q.lanes = append(q.lanes, own)
 		}
 		waiting := enqueue()
+		q.waitedAt = waiting.arrivedAt
 		q.mutex.Unlock()
 		if processorWaitCount.Add(1); !<-waiting.decision {
 			return false

@@ -2,6 +2,7 @@ package deliveries
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -50,10 +51,15 @@ type Options struct {
 }
 
 // Service is safe for concurrent use.
-type Service struct{ options Options }
+type Service struct {
+	options Options
+	merger  queryMerger
+}
 
 // New returns a Service.
-func New(options Options) *Service { return &Service{options} }
+func New(options Options) *Service {
+	return &Service{options, queryMerger{send: options.QueryRelay, domains: map[string]*domainQueries{}}}
+}
 
 // question is one ID of a request that the relay has neither queued nor held.
 type question struct {
@@ -184,7 +190,7 @@ func (s *Service) askRelay(probeCtx, queryCtx context.Context, task *domainTask)
 	if len(open) == 0 {
 		return
 	}
-	result, err := s.options.QueryRelay(queryCtx, task.domain, task.report.Lineage.GetEpoch(), buildQueries(open))
+	result, err := s.merger.queryRelay(queryCtx, task.domain, task.report.Lineage.GetEpoch(), buildQueries(open))
 	switch {
 	case err == nil && result.Lineage != nil:
 		s.options.Queue.ExpireDomainState(task.domain)
@@ -194,7 +200,7 @@ func (s *Service) askRelay(probeCtx, queryCtx context.Context, task *domainTask)
 		applyAnswers(open, result.Answers)
 	case err == nil:
 		applyAnswers(open, result.Answers)
-	case federation.IsBusy(err):
+	case federation.IsBusy(err) || errors.Is(err, errNoTurn):
 		setRetryAfter(open)
 	default:
 		if s.options.Queue.ExpireDomainState(task.domain); probeCtx.Err() == nil {

@@ -49,8 +49,9 @@
 // # Limits
 //
 // Each ID counts against the account's request rate. A destination answers each operator 32,768
-// IDs at once, and then about 8,192 a second. It runs two requests of over 64 IDs at a time,
-// and none while full batches of mail are waiting.
+// IDs at once, and then 131,072 a second, within its share of processor time (package admission).
+// Two requests are on their way to a destination at a time. The queries that arrive meanwhile
+// share the next, newest first.
 //
 // The queue indexes submissions in memory. It writes a row for a delivery that lags, is
 // deferred or is refused, and keeps it for 37 days. It keeps a handover, also of a held update,

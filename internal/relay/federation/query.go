@@ -9,6 +9,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/store"
@@ -19,10 +20,8 @@ const (
 	// maxQueryBytes fits api.MaxDeliveryIDs queries with the longest local parts.
 	maxQueryBytes = api.MaxDeliveryIDs*(address.MaxLength+2*api.DeliveryIDSize) + 1<<10
 	// An operator may ask about queryBurst IDs at once, and as many per queryPeriod.
-	queryBurst, queryPeriod = 4 * api.MaxDeliveryIDs, 4 * time.Second
-	// A request with more than maxSmallQueryIDs is a scan. maxConcurrentScans of them run at a
-	// time, and none while full batches of mail are waiting.
-	maxSmallQueryIDs, maxConcurrentScans = 64, 2
+	// That exceeds the rate of a stream, whose updates may each need a query after an outage.
+	queryBurst, queryPeriod = 4 * api.MaxDeliveryIDs, 250 * time.Millisecond
 )
 
 // wireAnswers lists the answers that a destination can give. Their indexes are wire format.
@@ -85,20 +84,11 @@ func (r *Receiver) handleQuery(ctx context.Context, request peer.Request) ([]byt
 	} else if domain != r.options.Domain {
 		return nil, r.newForeignDomainError()
 	}
-	idCount := countIDs(queries)
-	if idCount > maxSmallQueryIDs {
-		if !r.backlogCommits.TryAcquire(1) {
-			return nil, errQueriesBusy
-		}
-		if r.backlogCommits.Release(1); !r.queryScans.TryAcquire(1) {
-			return nil, errQueriesBusy
-		}
-		defer r.queryScans.Release(1)
-	}
-	if !r.queryRate.Allow(address.GetRegisteredDomain(request.Sender), idCount) {
+	idCount, operator := countIDs(queries), address.GetRegisteredDomain(request.Sender)
+	if !r.queryRate.Allow(operator, idCount) {
 		return nil, errQueriesBusy
 	}
-	answers, err := r.options.FindDeliveries(ctx, queries)
+	answers, err := r.options.FindDeliveries(budget.WithOwner(ctx, budget.IdentifyPeer(operator)), queries)
 	if err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ func TestQueryFindsTheIDsOfSlicesAndWholeMessages(t *testing.T) {
 	}
 }
 
-func TestScansYieldToMailAndAreLimitedPerOperator(t *testing.T) {
+func TestQueriesRunBesideMailAndAreLimitedPerOperator(t *testing.T) {
 	transport := startTransport(t, newScriptedServer())
 	synctest.Test(t, func(t *testing.T) {
 		receiver := newNativeFixture(t, transport).buildReceiver()
@@ -53,9 +53,6 @@ func TestScansYieldToMailAndAreLimitedPerOperator(t *testing.T) {
 			}
 		}
 		require.NoError(t, receiver.backlogCommits.Acquire(t.Context(), maxBacklogCommits))
-		requireBusy("small.test", maxSmallQueryIDs, false)
-		requireBusy("a.large.test", maxSmallQueryIDs+1, true)
-		receiver.backlogCommits.Release(maxBacklogCommits)
 		for range queryBurst / api.MaxDeliveryIDs {
 			requireBusy("a.large.test", api.MaxDeliveryIDs, false)
 		}

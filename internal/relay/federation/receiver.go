@@ -75,10 +75,10 @@ type ReceiverOptions struct {
 
 // Receiver accepts mail on the HTTPS port. It replies only once the mail is durable.
 type Receiver struct {
-	options                    ReceiverOptions
-	backlogCommits, queryScans *semaphore.Weighted
-	queryRate                  *ratelimit.Limiter[string]
-	fences                     fences
+	options        ReceiverOptions
+	backlogCommits *semaphore.Weighted
+	queryRate      *ratelimit.Limiter[string]
+	fences         fences
 
 	mutex         sync.Mutex
 	requestCounts map[string]int
@@ -91,7 +91,7 @@ func NewReceiver(options ReceiverOptions) *Receiver {
 		options.IsBlocked = func(string) bool { return false }
 	}
 	return &Receiver{
-		options: options, backlogCommits: semaphore.NewWeighted(maxBacklogCommits), queryScans: semaphore.NewWeighted(maxConcurrentScans),
+		options: options, backlogCommits: semaphore.NewWeighted(maxBacklogCommits),
 		queryRate:     ratelimit.New[string](options.Clock, queryBurst, queryPeriod),
 		requestCounts: map[string]int{},
 	}

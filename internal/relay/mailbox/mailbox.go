@@ -96,6 +96,8 @@ type Dependencies struct {
 	MemoryBytes int64
 	// GetClosingDate returns the date of an announced shutdown, or zero.
 	GetClosingDate func(store.Reader) (time.Time, error)
+	// RunLookups, unless nil, is admission.Gate.RunLookups.
+	RunLookups lookupRunner
 }
 
 // Drained is a message that draining mailboxes have stored. The envelope lists only
@@ -137,6 +139,7 @@ type Service struct {
 	// The journal is indexed at indexingBytes, and takes no more at maxJournalBytes.
 	indexingBytes, maxJournalBytes, headerCacheBytes int
 	getClosingDate                                   func(store.Reader) (time.Time, error)
+	runLookups                                       lookupRunner
 	serviceAddress                                   address.Address
 	forwarder                                        Forwarder
 	chatHooks                                        []ChatHook
@@ -181,11 +184,15 @@ func New(dependencies Dependencies) *Service {
 		maxJournalBytes:  memoryBytes * 3 / 5,
 		headerCacheBytes: memoryBytes * 2 / 5,
 		getClosingDate:   dependencies.GetClosingDate,
+		runLookups:       dependencies.RunLookups,
 		slicesDeleted:    make(chan struct{}, 1),
 		journalGrown:     make(chan struct{}, 1),
 		cleanupNeeded:    make(chan struct{}, 1),
 		quarantineGrown:  make(chan struct{}, 1),
 		fetches:          make(chan fetchRecord, maxPendingFetches),
+	}
+	if s.runLookups == nil {
+		s.runLookups = runAllLookups
 	}
 	s.limits.Store(new(dependencies.Limits.applyDefaults()))
 	s.headers = keytable.NewCache[header](s.headerCacheBytes)

@@ -17,7 +17,8 @@ const recentWeekCount = 26
 
 // FindDeliveries returns the answer for each ID of each query, from one linearizable view. The
 // status is DeliveryFetched, DeliveryStored with its position, DeliveryWait for a mailbox that
-// would not take the mail, or DeliveryAbsent. It reads each mailbox once.
+// would not take the mail, DeliveryRetryAfter for one whose turn has not come, or DeliveryAbsent. It
+// reads each mailbox once.
 func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuery) ([][]api.DeliveryAnswer, error) {
 	lookups := map[address.Address]*lookup{}
 	var ordered []*lookup
@@ -33,9 +34,14 @@ func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuer
 	}
 	var position api.Position
 	err := s.store.View(ctx, func(reader store.Reader) (err error) {
-		position, err = store.ReadPosition(reader)
-		for index := 0; index < len(ordered) && err == nil; index++ {
-			err = errors.Join(s.runLookup(reader, ordered[index]), ctx.Err())
+		if position, err = store.ReadPosition(reader); err != nil {
+			return err
+		}
+		doneCount, err := s.runLookups(ctx, len(ordered), func(index int) error { return errors.Join(s.runLookup(reader, ordered[index]), ctx.Err()) })
+		for _, deferred := range ordered[doneCount:] {
+			for id := range deferred.statuses {
+				deferred.statuses[id] = api.DeliveryRetryAfter
+			}
 		}
 		return err
 	})
@@ -60,6 +66,16 @@ func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuer
 		}
 	}
 	return answers, nil
+}
+
+// lookupRunner calls lookUp with the indexes below count, and may stop early. It returns the number of calls.
+type lookupRunner func(ctx context.Context, count int, lookUp func(index int) error) (doneCount int, err error)
+
+func runAllLookups(_ context.Context, count int, lookUp func(index int) error) (doneCount int, err error) {
+	for ; doneCount < count && err == nil; doneCount++ {
+		err = lookUp(doneCount)
+	}
+	return doneCount, err
 }
 
 // lookup is the IDs that one call of FindDeliveries looks for in one mailbox.

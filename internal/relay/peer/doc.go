@@ -31,6 +31,9 @@
 //	0x80       success, at most 4 MiB
 //	0x81-0x84  unavailable, malformed, too large, unsupported; with a text
 //
-// A relay serves 32 requests of a link at a time, and meanwhile sends an empty success with the
+// A relay serves 64 requests of a link at a time, and meanwhile sends an empty success with the
 // ID 0 every 2 s. Silence for 10 s during a request of any type but 3 closes the link.
+//
+// A relay has at most 32 unanswered requests of type 3 on a link, and 16 of the other types but
+// 10 and 11, so mail never waits for them. Further ones wait at the sender, newest first.
 package peer

@@ -18,8 +18,8 @@ import (
 
 const (
 	// maxHandlers requests of one link are served at a time. The next waits in the
-	// socket.
-	maxHandlers = 32
+	// socket, which callSlots prevents.
+	maxHandlers = maxRecordCalls + maxOtherCalls + 16
 	// A relay that is serving a request sends a heartbeat each heartbeatInterval. Its
 	// peer gives up on the link after silenceTimeout without a frame, so it tells a
 	// node that is gone from one that is busy.
@@ -71,6 +71,9 @@ type link struct {
 	lastID      uint32
 	pending     map[uint32]*pendingCall
 	isRetired   bool
+	// heldSlots has, by request ID, the one of recordSlots and otherSlots that the request is counted in.
+	recordSlots, otherSlots callSlots
+	heldSlots               map[uint32]*callSlots
 	// usedAt is the last request or frame in either direction.
 	usedAt, receivedAt time.Time
 	idleTimer          *time.Timer
@@ -92,6 +95,7 @@ func (s *Service) newLink(stream *tls.Conn, host string, expiresAt time.Time) *l
 	l := &link{
 		service: s, stream: stream, host: host, expiresAt: expiresAt, usedAt: time.Now(),
 		writeLock: make(chan struct{}, 1), handlerSlots: make(chan struct{}, maxHandlers), pending: map[uint32]*pendingCall{},
+		recordSlots: callSlots{freeCount: maxRecordCalls}, otherSlots: callSlots{freeCount: maxOtherCalls}, heldSlots: map[uint32]*callSlots{},
 	}
 	l.ctx, l.cancel = context.WithCancelCause(context.Background())
 	l.detector = s.options.Network.NewFailureDetector(host, network.HTTPS, stream, func() { l.close(network.ErrNodeHung) })
@@ -230,8 +234,12 @@ func (l *link) call(ctx context.Context, kind Kind, payload Payload) (Response, 
 		defer l.mutex.Unlock()
 		call.deadline = time.Now().Add(timeout)
 	}
+	var writeLock chan struct{} // It stays nil, and blocks, if ctx or the link has ended.
+	if l.acquireSlot(ctx, id, kind) {
+		writeLock = l.writeLock
+	}
 	select {
-	case l.writeLock <- struct{}{}:
+	case writeLock <- struct{}{}:
 		switch {
 		case payload.isLarge(): // The link is the caller's alone.
 			stop := context.AfterFunc(ctx, func() { l.close(errClosed) })
@@ -253,6 +261,7 @@ func (l *link) call(ctx context.Context, kind Kind, payload Payload) (Response, 
 		}
 	case <-l.ctx.Done():
 	case <-ctx.Done():
+		l.releaseSlot(id)
 	}
 	if len(call.responses) > 0 {
 		return <-call.responses, nil
@@ -319,6 +328,7 @@ func (l *link) readResponse(frame header) error {
 	if frame.length > MaxResponseBytes {
 		return fmt.Errorf("response has %d bytes, the limit is %d", frame.length, MaxResponseBytes)
 	}
+	l.releaseSlot(frame.id)
 	l.mutex.Lock()
 	call := l.pending[frame.id]
 	l.mutex.Unlock()

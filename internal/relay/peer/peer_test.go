@@ -64,14 +64,16 @@ func newFixture(t testing.TB) *fixture {
 	f.unblock = unblock
 	for domain, socket := range sockets {
 		service := f.newService(authority, domain, domain)
-		service.Handle(KindRecords, func(_ context.Context, request Request) Response {
+		echo := func(_ context.Context, request Request) Response {
 			body, _ := request.ReadBody()
 			if bytes.HasPrefix(body, []byte(blockingBody)) {
 				f.blocked <- struct{}{}
 				<-blocking.Done()
 			}
 			return Response{Status: StatusOK, Body: append([]byte(request.Sender+" "), body...)}
-		})
+		}
+		service.Handle(KindRecords, echo)
+		service.Handle(KindLargeMessage, echo)
 		service.Handle(KindStream, func(context.Context, Request) Response { return Response{Status: StatusTooLarge} })
 		config := service.BuildServerConfig()
 		if f.services[domain] = service; domain == foreign {
@@ -238,14 +240,18 @@ func TestRequestIsRepeatedWhenAnOpenLinkBreaks(t *testing.T) {
 func TestCancellationLeavesASharedLinkOpen(t *testing.T) {
 	f := newFixture(t)
 	var callers sync.WaitGroup
-	for range maxHandlers {
-		callers.Go(func() { f.checkEcho(first, second, []byte(blockingBody)) })
+	for range maxHandlers { // Only mail can take all handlers.
+		callers.Go(func() {
+			if _, err := f.services[first].Call(t.Context(), second, KindLargeMessage, []byte(blockingBody)); err != nil {
+				t.Errorf("the blocked request returned %v", err)
+			}
+		})
 		<-f.blocked
 	}
 	shared := f.services[first].getSharedLinkTo(second)
 	for isWriteBlocked := false; !isWriteBlocked; isWriteBlocked = len(shared.writeLock) > 0 {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Millisecond)
-		if _, err := f.services[first].Call(ctx, second, KindRecords, make([]byte, MaxSmallBytes)); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := f.services[first].Call(ctx, second, KindLargeMessage, make([]byte, MaxSmallBytes)); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("request returned %v, expected a timeout", err)
 		}
 		cancel()
