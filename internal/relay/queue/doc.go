@@ -58,7 +58,8 @@
 // minute, and a relay asks for a ping when it starts. With a server that has no marks, a crash repeats up to
 // 2 s of sending.
 //
-// A destination is down while no mail server answers for it. If another kind of mail server
+// A destination is down while no mail server answers for it. A relay that declines a batch as busy
+// is not. If another kind of mail server
 // replaces a relay with marks, that counts as an outage for 10 minutes, and then as a loss of
 // all its mail. An outage of over 10 minutes is remembered across a restart, if the destination
 // has confirmed mail within 30 days.
