@@ -55,7 +55,8 @@ func (c *Client) GetStatus(ctx context.Context) (Status, error) {
 
 // WaitUntilServed advances the newest change until it is in ChangeStateServed
 // or ctx ends, and passes each status that it reads to onStatus, unless that is nil. The last one is
-// also returned.
+// also returned. It has ChangeStateSaved and a Problem if all that remains is the order to forward, at a
+// former relay that still fails: that relay may never return.
 func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(Status)) (Status, error) {
 	return c.device.WaitUntilServed(ctx, onStatus)
 }

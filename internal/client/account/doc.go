@@ -28,6 +28,10 @@
 // "ended GROUP_ID" counts the links that a member's removal has ended; a link from a backup is
 // valid only while that count is as in the backup.
 //
+// The optional drain_starts maps a removed address, a space and the ID of its removal to the last
+// version that its relay has confirmed, and the end of the drain. An empty entry stands for a mailed
+// order. The greater values win. The field causes no write, and travels with the next one.
+//
 // A device's location is a digest of its host name and profile directory, and belongs to its
 // relink_count. In a removal, it says which copy of a profile is meant. A successor's split has
 // the location of the copy that kept the earlier ID. Two different locations merge to

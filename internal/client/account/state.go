@@ -39,6 +39,8 @@ type State struct {
 	InviteRevisions map[string]int64 `json:"invite_revisions,omitempty"`
 	// AutoMove allows automatic moves.
 	AutoMove Switch `json:"auto_move,omitzero"`
+	// DrainStarts is read with FindDrainStart. Digest ignores it, so it causes no write of a record.
+	DrainStarts map[string]DrainStart `json:"drain_starts,omitempty"`
 }
 
 // New returns the state of an account whose relay list is logins. Its version
@@ -85,6 +87,7 @@ func (s *State) Clone() *State {
 		Cancellations:   s.Cancellations,
 		InviteRevisions: maps.Clone(s.InviteRevisions),
 		AutoMove:        s.AutoMove,
+		DrainStarts:     maps.Clone(s.DrainStarts),
 	}
 }
 
@@ -98,7 +101,8 @@ func (s *State) Merge(other *State) bool {
 	hasNewDeletions := mergeBlocks(&s.Deletions, other.Deletions)
 	hasNewCancellations := s.PutCancellations(other.Cancellations...)
 	hasNewSetting := s.AutoMove.merge(other.AutoMove)
-	return hasNewSetting || changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewCancellations || hasNewRevision
+	hasNewDrainStart := s.mergeDrainStarts(other.DrainStarts)
+	return hasNewDrainStart || hasNewSetting || changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewCancellations || hasNewRevision
 }
 
 // Includes reports whether merging other would leave the Digest of s as it is.

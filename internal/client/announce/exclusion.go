@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // isExcluded reports whether the contact must get no update, even if an upload has them.
@@ -14,16 +15,19 @@ func (c Contact) isExcluded() bool { return c.Blocked || c.IsDeleted }
 func (e *Evidence) lacksExclusion(a *Account, contactIndex *ContactIndex, held release.TagSet, answers []Answer) bool {
 	olderHeld := e.ListOlderHeld(answers)
 	return slices.ContainsFunc(contactIndex.excluded, func(target Target) bool {
-		isPublished := false
+		isPublished, mayReturn := false, false
 		for _, report := range e.Reports {
 			if report.Upload == nil {
 				continue
-			} else if report.Failure.Since.IsZero() && report.Upload.Held.Contains(target.getDeliveryTag()) {
+			}
+			isHeld := report.Upload.Held.Contains(target.getDeliveryTag())
+			if isHeld && report.Failure.Since.IsZero() {
 				return true
 			}
-			isPublished = isPublished || report.Upload.Skip.Contains(target.Tag)
+			isPublished, mayReturn = isPublished || report.Upload.Skip.Contains(target.Tag), mayReturn || isHeld && e.CheckedAt.Sub(report.At) < timing.UploadLifetime
 		}
-		// With a lease, a silent holder reads the release record before it sends.
-		return held.Contains(target.getDeliveryTag()) && (!isPublished || !a.State.HasLease()) || olderHeld.Contains(target.Tag) && !isPublished
+		// A silent holder reads the release record before it sends. Only with a lease does it wait for that.
+		return held.Contains(target.getDeliveryTag()) && (!isPublished || !a.State.HasLease()) || olderHeld.Contains(target.Tag) && !isPublished ||
+			mayReturn && (!isPublished || len(a.State.ListRecordRelays()) == 0)
 	})
 }

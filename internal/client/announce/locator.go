@@ -81,6 +81,7 @@ func ApplyLocatorWrite(a *Account, host string, version uint32, err error, now t
 			previous.Failure.Count = 0 // Each version has its own backoff.
 		}
 		known = Copy{At: now, Failure: previous.Failure.extend(err, now), FailedDigest: known.Digest, IsUnsupported: api.HasCode(err, api.CodeForbidden)}
+		known.IsRenewal = previous.Digest == known.FailedDigest || previous.IsRenewal && previous.FailedDigest == known.FailedDigest
 		known.IsLimited = api.HasCode(err, api.CodeRateLimited)
 	}
 	if a.Progress.Locators == nil {
@@ -94,9 +95,10 @@ func ApplyLocatorWrite(a *Account, host string, version uint32, err error, now t
 
 // DescribeMissingLocator says why no contact can look up the current list, or returns "".
 func (a *Account) DescribeMissingLocator() (problem string) {
+	digest := formatLocatorDigest(a.State.Version())
 	for _, host := range a.State.ListLocatorHosts() {
 		switch known := a.Progress.Locators[host]; {
-		case known.Digest == formatLocatorDigest(a.State.Version()):
+		case known.Digest == digest || known.IsRenewal && known.FailedDigest == digest:
 			return ""
 		case !known.isDead():
 			problem = cmp.Or(problem, "no record relay has your new addresses: "+cmp.Or(known.Failure.Reason, "the request is due"))

@@ -175,8 +175,8 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 					step.IfStored = &api.UploadCounts{RecipientCount: status.RecipientCount, LeaseCount: status.LeaseCount}
 				}
 			}
-			// Holders of older versions learn of the skipped addresses from the release record.
-			needsVersion := status == nil && (hold > 0 || slices.ContainsFunc(e.ListOlderHeld(answers), step.Skip.Contains))
+			// Silent holders, and those of older versions, learn of the skipped addresses from the release record.
+			needsVersion := status == nil && (hold > 0 || assessment.lacksExclusion || slices.ContainsFunc(e.ListOlderHeld(answers), step.Skip.Contains))
 			hasOldSkip := status != nil && !slices.Equal(status.Skip, step.Skip) && !assessment.IsComplete()
 			if len(step.Missing) == 0 && !needsVersion && !isOutdated && !holdsSkipped && !hasOldSkip {
 				continue

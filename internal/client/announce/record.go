@@ -23,6 +23,8 @@ type Copy struct {
 	Failure Failure   `json:"failure,omitzero"`
 	// FailedDigest is that of the locator whose write has failed.
 	FailedDigest string `json:"failed_digest,omitempty"`
+	// IsRenewal means that the relay had confirmed that locator before.
+	IsRenewal bool `json:"is_renewal,omitempty"`
 	// IsUnsupported means that the relay refuses records, or does not have the API.
 	IsUnsupported bool `json:"is_unsupported,omitempty"`
 	// IsLimited means that the last write exceeded a rate limit.

@@ -9,7 +9,9 @@
 //   - Draining is asserted with PUT /drain, after each change and at each login to the old
 //     mailbox. A repeat that changes nothing takes no commit. If the request fails, the device
 //     mails it to the old address as a drain order, which its current relay retries for 30
-//     days. The old relay applies the order as it stores that mail.
+//     days. The old relay applies the order as it stores that mail. No order is mailed, and an
+//     earlier one stops counting, if the relay has refused the request or has no order key for
+//     the password. The change then stays saved.
 //   - Retired is asserted with a posted order after the drain, if the relay's lineage has lost
 //     the position of the drain. The device asks its current relays for that lineage weekly,
 //     except about a relay from which the list is hidden.
@@ -34,12 +36,18 @@
 // changes nothing, until it gets an answer. A valid proof then shows that this is the same
 // relay, and not a later owner of its domain, and the drain starts.
 //
-// A device that has been away for 8 days, and returns over a day after the drain should have
-// ended, requires the same proof. After any other answer, it sends nothing more. Each login for
-// the last fetch also follows a proof, if the address was flagged and has a generated password.
+// A device that has been away for 8 days, and returns over 31 days after the date of the removal
+// and over a day after any end that the relay has named, requires the same proof. It then asks
+// with GET /drain, because a change may be published long after its date, and only the relay
+// knows whether the drain has run. Unless the address is retired, the drain resumes. A relay that
+// has lost a confirmed drain by then gets no later list than it had, and the device only fetches
+// the address. Devices share the confirmations in the account state. If that has neither one nor
+// a mailed order, the change is saved until the relay answers, or has failed for 30 days.
 //
-// There are two exceptions. A device fetches a stock relay for the rest of its 30 days without
-// any such request. And if it learns only then of a sibling's change, it may have sent its
-// password already, so it posts "retired". To avoid that login, a device with siblings that has
+// After any other answer than the proof, the device sends nothing more. Each login for the last
+// fetch also follows a proof, if the address was flagged and has a generated password.
+//
+// A stock relay can give no proof, so a device fetches it for the rest of its 30 days without any
+// request. To avoid a login at a relay that a sibling has left, a device with siblings that has
 // not asked for the account record in 30 days first reads it directly from the record relays.
 package drains

@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/crashpoint"
+	"example.org/vostok/internal/format/drainorder"
 )
 
 const (
@@ -75,7 +76,7 @@ func selectDrainAccount(a *announce.Account, owner profile.Address) *announce.Ac
 
 func buildDrainGoal(a *announce.Account, owner profile.Address) ledger.DrainGoal {
 	goal := ledger.DrainGoal{State: ledger.AddressDraining, Request: api.DrainRequest{Version: a.State.RequiredVersion()}}
-	if !a.State.IsUnforwarded(owner) {
+	if lapsed := a.Progress.Drains[owner].LapsedVersion; !a.State.IsUnforwarded(owner) && (lapsed == 0 || lapsed >= goal.Request.Version) {
 		goal.Request.ForwardTo, goal.Request.StripsIDs = a.State.ListAddresses(), a.State.PredatesSalt(owner)
 	}
 	return goal
@@ -103,7 +104,12 @@ func listEndedObligations(a *announce.Account) (obligations []Obligation) {
 func DescribeUnstarted(a *announce.Account) string {
 	for _, obligation := range ListObligations(a) {
 		if drain := obligation.Drain; drain.NeedsDevice(obligation.Goal) {
-			return fmt.Sprintf("%s has not been told to forward your mail: %s", obligation.Login.Address.Domain(), cmp.Or(drain.Failure.Reason, "the request is due"))
+			owner := obligation.Login.Address
+			problem := fmt.Sprintf("%s has not been told to forward your mail: %s", owner.Domain(), cmp.Or(drain.Failure.Reason, "the request is due"))
+			if drain.Failure.Count > 0 && !drain.Ended || drain.IsUnstarted {
+				problem += fmt.Sprintf("; if that relay is permanently down, 'vostok address forget %s' gives it up", owner)
+			}
+			return problem
 		}
 	}
 	return ""
@@ -167,11 +173,18 @@ func (c *Service) sendDueRequests(ctx context.Context, force bool) (next time.Ti
 	if err := c.Moves.RepairList(ctx); err != nil {
 		return time.Time{}, err
 	}
-	a, due, _, err := c.listDue(force)
-	if err := errors.Join(err, c.requestDrains(ctx, a, due)); err != nil {
-		return time.Time{}, fmt.Errorf("record drain: %w", err)
+	a, due, next, err := c.listDue(force)
+	// A proof makes the drain's own request due.
+	for round := 0; round < 2 && err == nil && len(due) > 0; round++ {
+		if round > 0 {
+			due = slices.DeleteFunc(due, func(obligation Obligation) bool { return obligation.Drain.Version != 0 })
+		}
+		if err := c.requestDrains(ctx, a, due); err != nil {
+			return time.Time{}, fmt.Errorf("record drain: %w", err)
+		}
+		a, due, next, err = c.listDue(false)
 	}
-	if _, due, next, err = c.listDue(false); len(due) > 0 {
+	if len(due) > 0 {
 		next = c.Clock.Now()
 	}
 	return next, err
@@ -188,6 +201,11 @@ func (c *Service) requestDrains(ctx context.Context, a *announce.Account, due []
 }
 
 func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligation Obligation) error {
+	isVostokRelay, err := profile.Read(c.Profile, func(tx *store.Tx) (bool, error) { return records.IsVostokRelay(tx, a, obligation.Login.Address) })
+	if err != nil {
+		return err
+	}
+	obligation.Goal.LacksOrderKey = isVostokRelay && !drainorder.IsGeneratedPassword(obligation.Login.Password)
 	var reply ledger.DrainReply
 	if obligation.Goal.State == ledger.AddressDraining && obligation.Drain.MayEndByFailure() {
 		offsets := make(map[string]time.Duration)
@@ -203,16 +221,18 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 	crashpoint.Reach("client.drain.before-request")
 	// A relay that is merely busy says when to return. An order would add to its load.
 	for busyCount := 0; ; busyCount++ {
-		if reply.Err = c.confirmAssumedEnd(ctx, a, obligation); reply.Err != nil {
-			break
+		if reply.Status, reply.Err = c.sendRequest(ctx, obligation); reply.Err == nil && obligation.Drain.HasTimedOut() {
+			reply.Phase, reply.Err = c.fetchPhase(ctx, obligation)
 		}
-		reply.Status, reply.Err = c.sendRequest(ctx, obligation)
 		refusal, isRefusal := errors.AsType[*api.Error](reply.Err)
 		if !isRefusal || refusal.RetryAfter == 0 || busyCount == maxBusyCount || clock.System().Sleep(ctx, min(time.Duration(refusal.RetryAfter), profile.AccountRequestTimeout)) != nil {
 			break
 		}
 	}
 	crashpoint.Reach("client.drain.after-request")
+	if errors.Is(reply.Err, api.ErrUnsupported) && isVostokRelay && obligation.Goal.State == ledger.AddressDraining && !obligation.Drain.IsFetchOnly {
+		reply.Err = fmt.Errorf("relay %s: another web server answers instead of the relay", obligation.Login.Address.Domain())
+	}
 	if obligation.Drain.NeedsOrder(obligation.Goal, reply.Err) {
 		err := c.mailDrainOrder(ctx, a, obligation)
 		c.LogFailure(ctx, "mail drain order", err)
@@ -234,22 +254,18 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 	})
 }
 
-// confirmAssumedEnd keeps a wrong clock from retiring an address, which no drain could undo.
-func (c *Service) confirmAssumedEnd(ctx context.Context, a *announce.Account, obligation Obligation) error {
-	end, isAssumed := obligation.Drain.FindAssumedEnd()
-	if !isAssumed || obligation.Goal.State != ledger.AddressRetired {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+// fetchPhase asks a relay that has given its proof about the drain, without naming any target.
+func (c *Service) fetchPhase(ctx context.Context, obligation Obligation) (ledger.DrainPhase, error) {
+	ctx, cancel := context.WithTimeout(ctx, obligation.RequestTimeout)
 	defer cancel()
-	offsets := make(map[string]time.Duration)
-	switch offset := c.Records.SelectClockOffset(ctx, a, offsets); {
-	case len(offsets) == 0:
-		return errors.New("no relay has confirmed this device's clock")
-	case c.Clock.Now().Add(offset).Before(end):
-		return ledger.ErrPrematureRetirement
+	switch _, err := c.API.GetDrain(ctx, obligation.Login); {
+	case api.HasCode(err, api.CodeRetired):
+		return ledger.DrainFinished, nil
+	case api.HasCode(err, api.CodeNotFound):
+		return ledger.DrainAbsent, nil
+	default:
+		return ledger.DrainRunning, err
 	}
-	return nil
 }
 
 func (c *Service) sendRequest(ctx context.Context, obligation Obligation) (api.DrainStatus, error) {

@@ -46,10 +46,12 @@ func (f LastFetch) VerifyRelay(ctx context.Context, password string) error {
 	return f.service.Moves.VerifyFormerRelay(ctx, f.account, api.Credentials{Address: f.owner, Password: password})
 }
 
-// RecordLoginFailure postpones the next attempt. A refusal ends the attempts instead, unless the relay
-// has not confirmed the retirement, as during a suspension of the account.
+// RecordLoginFailure postpones the next attempt. It ends the attempts at a server that does not have the account.
+// A refused login may be a suspension, so it ends them only once the relay would have deleted the mail.
 func (f LastFetch) RecordLoginFailure(ctx context.Context, cause error) error {
-	if (errors.Is(cause, fetch.ErrLoginRefused) || errors.Is(cause, move.ErrOtherServer)) && !f.mayAcceptMail {
+	isRefusalFinal := errors.Is(cause, fetch.ErrLoginRefused) && f.account.Progress.Drains[f.owner].LastFetch.Count >= ledger.MaxLastFetchRefusals
+	if (isRefusalFinal || errors.Is(cause, move.ErrOtherServer)) && !f.mayAcceptMail {
+		f.service.Logger.Warn("this device no longer fetches a former address", "relay", f.owner.Domain(), "error", cause)
 		return f.Finish(ctx)
 	}
 	return f.service.Records.UpdateAccount(ctx, func(_ *store.Tx, a *announce.Account, now time.Time) error {

@@ -110,7 +110,7 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 		}
 		return saved.Announce(ctx)
 	})
-	return c.confirmDrains(ctx, saved.GetResult(ctx, err)), nil
+	return c.confirmResult(ctx, saved.GetResult(ctx, err)), nil
 }
 
 // lookUpContactsInBurst replaces the fetch for a change that may continue a sibling's burst. That sibling may have

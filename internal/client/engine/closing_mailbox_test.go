@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client/types"
+	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/relay"
@@ -80,4 +81,19 @@ func TestClosingMailboxOnADeadRelayIsTriedWithBackoffUntilItReturns(t *testing.T
 	if mailboxes, err := profile.Read(bob.Profile, (*store.Tx).ListMailboxes); err != nil || len(mailboxes) != 0 {
 		t.Errorf("ListMailboxes = %v, %v, expected none", mailboxes, err)
 	}
+}
+
+func TestRefusedLoginGivesUpNoClosingMailbox(t *testing.T) {
+	relays, alice, bob := startChat(t, 2)
+	alice.sendText(bob, "last", types.MessageStateSubmitted)
+	relays.WaitUntilSettled()
+	login := bob.getFirstLogin()
+	closing := store.Mailbox{Address: login.Address, Password: login.Password, Draining: true, Closing: true}
+	require.NoError(t, bob.Store.Update(t.Context(), func(tx *store.Tx) error { return tx.PublishAccount([]byte{0}, nil) }))
+	require.ErrorIs(t, bob.syncMailbox(t.Context(), closing, func(context.Context, store.Mailbox) (*mailboxReader, error) {
+		return nil, fetch.ErrLoginRefused
+	}), fetch.ErrLoginRefused)
+	mailboxes, err := profile.Read(bob.Profile, (*store.Tx).ListMailboxes)
+	require.NoError(t, err)
+	require.Len(t, mailboxes, 1)
 }

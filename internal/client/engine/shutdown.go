@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
-	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -190,24 +188,4 @@ func (c *Client) adoptSiblingMove(ctx context.Context, status types.Status) bool
 	c.LogFailure(ctx, "read account record", c.Moves.MergeAccountRecord(ctx))
 	a, err := c.Records.ReadAccount()
 	return err == nil && a.State.Version() != status.Version
-}
-
-// confirmSiblingRequests sends the drain and locator requests of a change in stage that this device
-// has not sent. The account record does not say whether a sibling has, so only a relay's answer does.
-func (c *Client) confirmSiblingRequests(ctx context.Context, stage announce.Stage) {
-	if stage == announce.StageUnchanged || stage == announce.StageSaved || ctx.Err() != nil {
-		return
-	}
-	a, err := c.Records.ReadAccount()
-	if err != nil || describeWorkOnDevice(a, types.ChangeState(stage)) == "" {
-		return
-	}
-	if linked := a.State.ListLinkedDevices(); len(linked) < 2 || !slices.Contains(linked, c.GetDeviceID()) {
-		return
-	}
-	// describeWorkOnDevice reports the failure of either.
-	var requests sync.WaitGroup
-	requests.Go(func() { _, _ = c.Records.ReconcileLocator(ctx, false) })
-	_, _ = c.Drains.ReconcileDrains(ctx, false)
-	requests.Wait()
 }

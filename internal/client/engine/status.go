@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,14 +63,15 @@ func (c *Client) GetStatus(ctx context.Context) (types.Status, error) {
 }
 
 // getChangeStatus asks only about the newest change.
-func (c *Client) getChangeStatus(ctx context.Context) (types.Status, error) {
+func (c *Client) getChangeStatus(ctx context.Context) (types.Status, announce.Stage, error) {
 	requestCtx, cancel := context.WithTimeout(ctx, statusRequestTimeout)
 	defer cancel()
 	view, err := c.Moves.GetProgress(requestCtx, true)
 	if err != nil {
-		return types.Status{}, err
+		return types.Status{}, "", err
 	}
-	return c.buildStatus(&view, inspection{})
+	status, err := c.buildStatus(&view, inspection{})
+	return status, view.Stage, err
 }
 
 // buildStatus replaces a view that a change has overtaken, so that no caller pairs its contacts with the new version.
@@ -94,13 +96,10 @@ func (c *Client) buildStatus(view *announce.View, inspected inspection) (types.S
 		}
 	}
 	applyProgress(&status, *view)
-	// ChangeStateQueued says that every device may go offline.
-	if problem := describeWorkOnDevice(a, status.State); problem != "" {
-		if status.State == types.ChangeStateQueued {
-			status.State = types.ChangeStateSaved
-		}
-		if status.Problem == "" && status.WaitingFor != types.WaitDevice {
-			status.Problem, status.WaitingFor = problem, types.WaitSync
+	// Every later state says that all devices may go offline.
+	if work := c.listOutstandingWork(a); len(work) > 0 {
+		if status.State = types.ChangeStateSaved; status.Problem == "" && status.WaitingFor != types.WaitDevice {
+			status.Problem, status.WaitingFor = work[0].problem, types.WaitSync
 		}
 	}
 	status.Problem = cmp.Or(status.Problem, describeRelayProblem(status.Relays), a.DescribeRecordRefusal())
@@ -109,15 +108,6 @@ func (c *Client) buildStatus(view *announce.View, inspected inspection) (types.S
 	}
 	status.Shutdowns, err = c.ListShutdownNotices()
 	return status, err
-}
-
-// describeWorkOnDevice names a part of a change, other than its updates, that needs a
-// device online, or returns "".
-func describeWorkOnDevice(a *announce.Account, state types.ChangeState) string {
-	if state != types.ChangeStateQueued { // A device with only stock relays writes no locator.
-		return drains.DescribeUnstarted(a)
-	}
-	return cmp.Or(drains.DescribeUnstarted(a), a.DescribeMissingLocator())
 }
 
 func applyProgress(s *types.Status, view announce.View) {
@@ -169,20 +159,22 @@ func countContacts(view announce.View) types.ContactProgress {
 	return progress
 }
 
-// WaitUntilServed advances the newest change until it is in ChangeStateServed
-// or ctx ends, and passes each status that it reads to onStatus, unless that is nil. The last one is
-// also returned.
+// WaitUntilServed is the method of package client.
 func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(types.Status)) (types.Status, error) {
-	for force, hasLookedUp := false, false; ; {
+	for force, hasLookedUp, isLastAttempt := false, false, false; ; {
 		if _, err := c.announceChange(ctx, move.Request{IsForced: force}); err != nil {
 			return types.Status{}, err
 		}
+		work, err := c.retryOutstandingWork(ctx, isLastAttempt)
+		if err != nil {
+			return types.Status{}, err
+		}
 		checkedAt := c.Clock.Now()
-		status, err := c.getChangeStatus(ctx)
+		status, stage, err := c.getChangeStatus(ctx)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return types.Status{}, err
 		}
-		if status.State == types.ChangeStateServed && status.Contacts.Pending+status.Contacts.Refused > 0 && !hasLookedUp {
+		if stage == announce.StageServed && status.Contacts.Pending+status.Contacts.Refused > 0 && !hasLookedUp {
 			// Those contacts may have left their failing relays.
 			if err := c.reconcileAccount(ctx, false); err != nil {
 				return types.Status{}, err
@@ -193,14 +185,14 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(types.Status
 		if onStatus != nil {
 			onStatus(status)
 		}
-		if status.State == types.ChangeStateServed || status.State == types.ChangeStateUnchanged {
+		isStuck := stage == announce.StageServed && len(work) > 0 && !slices.ContainsFunc(work, func(item outstandingWork) bool { return !item.mayNeverFinish })
+		if status.State == types.ChangeStateServed || status.State == types.ChangeStateUnchanged || isStuck && isLastAttempt {
 			return status, nil
 		}
-		if force = status.WaitingFor == types.WaitSync; force {
-			if _, err := c.Drains.ReconcileDrains(ctx, false); err != nil {
-				return types.Status{}, err
-			}
+		if isLastAttempt = isStuck; isStuck {
+			continue
 		}
+		force = status.WaitingFor == types.WaitSync && stage == announce.StageSaved
 		next := checkedAt.Add(maxStatusInterval)
 		switch status.WaitingFor {
 		case types.WaitRelease, types.WaitDevice:
@@ -218,7 +210,7 @@ func (c *Client) WaitUntilServed(ctx context.Context, onStatus func(types.Status
 func listDrains(a *announce.Account, failures map[profile.Address]error) []types.DrainStatus {
 	statuses := []types.DrainStatus{}
 	for _, obligation := range drains.ListObligations(a) {
-		if obligation.Goal.State != ledger.AddressDraining {
+		if obligation.Goal.State != ledger.AddressDraining && !obligation.Drain.IsUnstarted {
 			continue
 		}
 		drain, owner := obligation.Drain, obligation.Login.Address
@@ -234,32 +226,4 @@ func listDrains(a *announce.Account, failures map[profile.Address]error) []types
 		})
 	}
 	return statuses
-}
-
-// confirmDrains makes the result of a change say that the device may go offline only if
-// every drain starts without it. It repeats a failed request once.
-func (c *Client) confirmDrains(ctx context.Context, result types.ChangeResult) types.ChangeResult {
-	if result.State != types.ChangeStateQueued {
-		return result
-	}
-	for isRepeat := false; ; isRepeat = true {
-		a, err := c.Records.ReadAccount()
-		if err == nil {
-			if result.Problem = describeWorkOnDevice(a, result.State); result.Problem == "" {
-				return result
-			}
-		}
-		if err == nil && !isRepeat {
-			if a.DescribeMissingLocator() != "" {
-				_, _ = c.Records.ReconcileLocator(ctx, true) // The next iteration reports a failure.
-			}
-			if _, err = c.Drains.ReconcileDrains(ctx, true); err == nil {
-				continue
-			}
-		}
-		if result.State = types.ChangeStateSaved; err != nil {
-			result.Problem = err.Error()
-		}
-		return result
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
@@ -205,7 +206,7 @@ func (p *mailboxFetcher) openMailbox(ctx context.Context, mailbox store.Mailbox)
 		err = errStraggler
 	case errors.Is(err, context.DeadlineExceeded):
 		p.skipped.Add(mailbox.Address.Domain())
-	case !mailbox.Draining && p.skipped.SkipsStragglers:
+	case errors.Is(err, fetch.ErrLoginRefused), !mailbox.Draining && p.skipped.SkipsStragglers:
 		p.skipped.Exempt(mailbox.Address.Domain())
 	}
 	return reader, err

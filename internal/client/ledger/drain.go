@@ -41,6 +41,13 @@ type Drain struct {
 	// OrderedVersion is the list version of the last request that the relay has
 	// confirmed, or that went by mail.
 	OrderedVersion uint32 `json:"ordered_version,omitempty"`
+	// IsMailed means that the relay has not confirmed OrderedVersion.
+	IsMailed bool `json:"mailed,omitempty"`
+	// IsUnstarted marks an overdue drain that no device is known to have started or ordered.
+	IsUnstarted bool `json:"unstarted,omitempty"`
+	// LapsedVersion, unless 0, is the last list version that the relay has confirmed in a drain
+	// that should have ended. If the relay has lost that drain, it gets no targets of a later version.
+	LapsedVersion uint32 `json:"lapsed_version,omitempty"`
 	// Ended means that the device no longer fetches the address.
 	Ended bool `json:"ended,omitempty"`
 	// IsFetchOnly means that the domain gets no further request, and counts as one that lacks the API.
@@ -78,6 +85,15 @@ const (
 type DrainGoal struct {
 	State   AddressState
 	Request api.DrainRequest
+	// LacksOrderKey is true if the relay has drains, but cannot verify a mailed order of the address.
+	LacksOrderKey bool
+}
+
+// canOrder reports whether a mailed order can replace the request, which has failed with err. A relay
+// that has refused the request would take the order for ordinary mail.
+func (g DrainGoal) canOrder(err error) bool {
+	refusal, isRefusal := errors.AsType[*api.Error](err)
+	return !g.LacksOrderKey && (!isRefusal || refusal.Code == api.CodeUnavailable || refusal.Code == api.CodeRateLimited)
 }
 
 func (d Drain) isFailing() bool { return d.Failure.Reason != "" }
@@ -88,7 +104,7 @@ func (d Drain) IsUnsupported() bool { return d.Unanswered > 0 && !d.isFailing() 
 // NeedsDevice reports whether forwarding would not start, or would go to an outdated
 // list, if all devices went offline.
 func (d Drain) NeedsDevice(goal DrainGoal) bool {
-	return len(goal.Request.ForwardTo) > 0 && d.OrderedVersion < goal.Request.Version && !d.IsUnsupported() && !d.Ended
+	return d.IsUnstarted || len(goal.Request.ForwardTo) > 0 && d.OrderedVersion < goal.Request.Version && !d.IsUnsupported() && !d.Ended
 }
 
 // ComputeDueTime returns when to send the request of goal, or zero for never. With force,
@@ -122,13 +138,25 @@ func (d Drain) HasTimedOut() bool {
 // NeedsOrder reports whether the request of goal, which returned err, has to go by mail. A
 // request without targets never does: the mail would show the new address.
 func (d Drain) NeedsOrder(goal DrainGoal, err error) bool {
-	return err != nil && d.NeedsDevice(goal) && !errors.Is(err, api.ErrUnsupported) && !api.HasCode(err, api.CodeRetired)
+	return err != nil && len(goal.Request.ForwardTo) > 0 && d.NeedsDevice(goal) && !errors.Is(err, api.ErrUnsupported) && goal.canOrder(err)
 }
+
+// DrainPhase says how far a drain has come on its relay.
+type DrainPhase int
+
+// The values of DrainPhase.
+const (
+	DrainAbsent DrainPhase = iota
+	DrainRunning
+	DrainFinished
+)
 
 // DrainReply is the outcome of the request of a DrainGoal.
 type DrainReply struct {
 	Status api.DrainStatus
 	Err    error
+	// Phase is what a relay that has given its proof does with the address.
+	Phase DrainPhase
 	// IsOrdered is true if the request has gone by mail instead.
 	IsOrdered bool
 	// IsDeviceOnline is true if another relay has just answered.
@@ -148,7 +176,7 @@ func (d *Drain) ApplyReply(goal DrainGoal, reply DrainReply, now time.Time) {
 	previous, err := *d, reply.Err
 	d.Version, d.At, d.IsDue, d.Unanswered, d.Failure = goal.Request.Version, now, false, 0, DrainFailure{}
 	if err == nil || reply.IsOrdered {
-		d.OrderedVersion = d.Version
+		d.OrderedVersion, d.IsMailed = d.Version, err != nil
 	}
 	if err != nil && !d.Ended && (previous.Unanswered > 0 || previous.isFailing()) {
 		d.Unanswered = previous.Unanswered + min(max(now.Sub(previous.At), 0), maxCountedGap)
@@ -160,7 +188,9 @@ func (d *Drain) ApplyReply(goal DrainGoal, reply DrainReply, now time.Time) {
 		if d.applyStatus(reply.Status, now); !d.Ended { // A forgotten address is not watched.
 			d.Receipt = reply.Status.Position
 		}
-		d.Ended = d.Ended || reply.Status.EndsIn == 0
+		if d.Ended = d.Ended || reply.Status.EndsIn == 0; len(goal.Request.ForwardTo) > 0 {
+			d.LapsedVersion = 0
+		}
 	case api.HasCode(err, api.CodeRetired):
 		d.Ended, d.Unanswered = true, 0
 	case errors.Is(err, api.ErrUnsupported):
@@ -168,6 +198,9 @@ func (d *Drain) ApplyReply(goal DrainGoal, reply DrainReply, now time.Time) {
 		d.Unanswered = max(d.Unanswered, time.Nanosecond)
 		d.EndsAt, d.Ended = now.Add(timing.DrainDuration-d.Unanswered), d.Ended || d.Unanswered >= timing.DrainDuration
 	default:
+		if !goal.canOrder(err) && (d.IsMailed || !d.HasAnswered()) {
+			d.OrderedVersion, d.IsMailed = 0, false
+		}
 		d.Failure = DrainFailure{Reason: err.Error(), Count: previous.Failure.Count + 1}
 		d.Ended = d.Ended || goal.State == AddressDraining && reply.IsDeviceOnline && d.Unanswered >= timing.DrainDuration
 	}
@@ -205,7 +238,7 @@ func (d *Drain) ApplyRepeat(goal DrainGoal, status api.DrainStatus, err error, n
 
 // StopFetching sets Ended, and ends the assertion of the retirement. A drain that was ordered only by mail is taken to last timing.DrainDuration from now.
 func (d *Drain) StopFetching(now time.Time) {
-	d.IsDue, d.Receipt, d.Unanswered = false, api.Position{}, 0
+	d.IsDue, d.IsUnstarted, d.Receipt, d.Unanswered = false, false, api.Position{}, 0
 	if d.Ended = true; d.EndsAt.IsZero() && d.OrderedVersion != 0 {
 		d.EndsAt = now.Add(timing.DrainDuration)
 	}

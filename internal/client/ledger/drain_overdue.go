@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -11,46 +10,45 @@ import (
 // overdueMargin lets a device that is online at the end of a drain ask the relay as usual.
 const overdueMargin = 24 * time.Hour
 
-// Removal is the change that has removed an address from the relay list.
+// Removal is the change that has removed an address from the relay list, with what any device knows of its drain.
 type Removal struct {
+	// At is when the change was saved. It may have been published, and its drain started, much later.
 	At time.Time
-	// IsOwn is true if this device has saved the change.
-	IsOwn bool
+	// IsOrdered is true if the relay has confirmed the drain, or was mailed the order.
+	IsOrdered bool
+	// ConfirmedVersion and EndsAt are zero unless the relay has confirmed the drain.
+	ConfirmedVersion uint32
+	EndsAt           time.Time
 }
 
-// IsOverdue reports whether the drain should have ended while the device was away. Its domain
+// IsOverdue reports whether the drain may have ended while the device was away. Its domain
 // may have another owner by now, who must get no targets.
 func (d Drain) IsOverdue(removal Removal, now time.Time) bool {
 	deadline := now.Add(-overdueMargin)
-	return !d.Ended && !d.IsFetchOnly && now.Sub(d.At) > maxCountedGap && d.EndsAt.Before(deadline) && removal.At.Add(timing.DrainDuration).Before(deadline)
+	return !d.Ended && !d.IsFetchOnly && now.Sub(d.At) > maxCountedGap && d.EndsAt.Before(deadline) && removal.EndsAt.Before(deadline) &&
+		removal.At.Add(timing.DrainDuration).Before(deadline)
+}
+
+// IsRetirementAssumed reports whether the retirement is due although the relay has never confirmed the
+// drain. Only an earlier release stores that state, which ApplyOverdue replaces.
+func (d Drain) IsRetirementAssumed() bool {
+	return d.Ended && d.IsDue && !d.HasAnswered() && !d.HasTimedOut()
 }
 
 // ApplyOverdue stops the requests of a drain for which IsOverdue is true. isVostokRelay says whether its relay
-// could prove its identity. A wrong clock loses no mail: the drain resumes after that proof, or the device goes on fetching.
+// could prove its identity. Neither a wrong clock nor a late change loses mail: after that proof the relay says
+// whether the drain has ended, and without one the device goes on fetching.
 func (d *Drain) ApplyOverdue(removal Removal, isVostokRelay bool) {
-	switch {
-	case !isVostokRelay:
+	if !isVostokRelay {
 		d.IsFetchOnly = true
-	case d.At.IsZero() && !removal.IsOwn:
-		// The device has logged in before it learned of the change, so a proof would show nothing. The
-		// retirement has no effect on a relay that has the drain, whose version is greater.
-		*d = Drain{Version: uint32(removal.At.Unix()), Ended: true, IsDue: true}
-	default:
-		*d = Drain{
-			Version: d.Version, Receipt: d.Receipt, Forwarding: d.Forwarding, Ended: true, Unanswered: timing.DrainDuration,
-			LastFetch: FetchFailures{Count: 1}, // It waits for the answer.
-			Failure:   DrainFailure{Reason: "the drain should have ended while this device was offline"},
-		}
+		return
 	}
-}
-
-// ErrPrematureRetirement stands for the reply to a retirement that only a wrong clock has called for. The drain then resumes.
-var ErrPrematureRetirement = errors.New("the drain has not lasted 30 days")
-
-// FindAssumedEnd returns the end of a drain whose retirement rests on the device's clock alone. It
-// may not even have started, so other clocks must confirm that this time has passed.
-func (d Drain) FindAssumedEnd() (end time.Time, isAssumed bool) {
-	return time.Unix(int64(d.Version), 0).Add(timing.DrainDuration), d.Ended && d.IsDue && !d.HasAnswered() && !d.HasTimedOut()
+	*d = Drain{
+		Version: max(d.Version, uint32(removal.At.Unix())), Receipt: d.Receipt, Forwarding: d.Forwarding, Ended: true, Unanswered: timing.DrainDuration,
+		IsUnstarted: !removal.IsOrdered, LapsedVersion: removal.ConfirmedVersion,
+		LastFetch: FetchFailures{Count: 1}, // It waits for the answer.
+		Failure:   DrainFailure{Reason: "the relay has to prove first that its domain has no other owner"},
+	}
 }
 
 // HasAnswered reports whether the relay has confirmed the drain, which only a Vostok relay does.
@@ -71,4 +69,6 @@ func (d *Drain) ForgetEnd() {
 
 // AbandonProof is for a drain that has timed out at a relay that can give no proof. The last fetch
 // then waits for none.
-func (d *Drain) AbandonProof() { d.Unanswered, d.Failure, d.IsDue = 0, DrainFailure{}, false }
+func (d *Drain) AbandonProof() {
+	d.Unanswered, d.Failure, d.IsDue, d.IsUnstarted = 0, DrainFailure{}, false, false
+}

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOverdueDrainOfAStockRelayIsStillFetched(t *testing.T) {
-	removal, goal := Removal{At: time.Unix(1e9, 0), IsOwn: true}, DrainGoal{Request: api.DrainRequest{Version: 1}}
+	removal, goal := Removal{At: time.Unix(1e9, 0)}, DrainGoal{Request: api.DrainRequest{Version: 1}}
 	var drain Drain
 	drain.ApplyReply(goal, DrainReply{Err: api.ErrUnsupported}, removal.At)
 	now := removal.At.Add(2 * timing.DrainDuration) // The clock may be wrong.
@@ -36,7 +36,7 @@ func TestLastFetchWaitsForNoProofFromAProviderWithoutTheAPI(t *testing.T) {
 }
 
 func TestDrainThatBecomesOverdueDuringARequestResumesAfterTheProof(t *testing.T) {
-	removal, goal := Removal{At: time.Unix(1e9, 0), IsOwn: true}, DrainGoal{Request: api.DrainRequest{Version: 1}}
+	removal, goal := Removal{At: time.Unix(1e9, 0)}, DrainGoal{Request: api.DrainRequest{Version: 1}}
 	for _, reply := range []DrainReply{{Err: errors.New("connection refused")}, {Status: api.DrainStatus{EndsIn: api.Duration(timing.DrainDuration)}}} {
 		var drain Drain
 		drain.ApplyOverdue(removal, true)
@@ -45,6 +45,41 @@ func TestDrainThatBecomesOverdueDuringARequestResumesAfterTheProof(t *testing.T)
 		}
 		if drain.ApplyReply(drain.GetRetirementGoal(), DrainReply{}, removal.At); drain.Ended {
 			t.Errorf("after the reply %+v and the proof the drain is %+v, expected one that has not ended", reply, drain)
+		}
+	}
+}
+
+func TestUnstartedDrainNeedsADeviceFor30DaysOfRequests(t *testing.T) {
+	var drain Drain
+	drain.ApplyOverdue(Removal{At: now.Add(-40 * day)}, true)
+	for elapsedDays := range 31 {
+		if !drain.NeedsDevice(drain.GetRetirementGoal()) {
+			t.Fatalf("after %d days the drain is %+v, expected one that needs a device", elapsedDays, drain)
+		}
+		drain.ApplyReply(drain.GetRetirementGoal(), DrainReply{Err: errUnreachable}, now.Add(time.Duration(elapsedDays)*day))
+	}
+	if drain.NeedsDevice(drain.GetRetirementGoal()) || !drain.HasTimedOut() {
+		t.Errorf("the drain is %+v, expected one that only waits for the proof", drain)
+	}
+}
+
+func TestRetirementThatAnEarlierReleaseHasAssumedWaitsForTheProof(t *testing.T) {
+	drain := Drain{Version: 1, Ended: true, IsDue: true}
+	if !drain.IsRetirementAssumed() {
+		t.Fatalf("IsRetirementAssumed is false for %+v", drain)
+	}
+	if drain.ApplyOverdue(Removal{At: now}, true); drain.IsRetirementAssumed() || drain.GetRetirementGoal().Request.Version != 0 {
+		t.Errorf("the drain is %+v, expected one whose order changes nothing", drain)
+	}
+}
+
+func TestRefusalVoidsAMailedOrderButNoConfirmedDrain(t *testing.T) {
+	refusal, confirmation := DrainReply{Err: api.Errorf(api.CodeUnauthorized, "suspended")}, DrainReply{Status: runningDrain}
+	for _, first := range []DrainReply{confirmation, {Err: errUnreachable, IsOrdered: true}} {
+		var drain Drain
+		drain.ApplyReply(forwardToSecond, first, now)
+		if drain.ApplyReply(forwardToSecond, refusal, now); drain.NeedsDevice(forwardToSecond) != first.IsOrdered {
+			t.Errorf("after %+v and a refusal, NeedsDevice is %t", first, !first.IsOrdered)
 		}
 	}
 }

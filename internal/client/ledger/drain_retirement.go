@@ -6,6 +6,7 @@ import (
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
+	"example.org/vostok/internal/timing"
 )
 
 // LineageInterval is how often a device asks for the lineage of a former relay. Only a disk that is older than
@@ -14,6 +15,9 @@ const LineageInterval = 7 * 24 * time.Hour
 
 // LastFetchBackoff spaces the connections to the mailbox of an ended drain, whose relay may be permanently down.
 var LastFetchBackoff = clock.Backoff{Initial: time.Second, Max: 24 * time.Hour}
+
+// MaxLastFetchRefusals attempts under LastFetchBackoff take over 180 days, after which a relay has deleted the mail.
+const MaxLastFetchRefusals = 200
 
 // FetchFailures is an uninterrupted series of failed logins, the last of them at At.
 type FetchFailures struct {
@@ -71,9 +75,9 @@ func (d *Drain) ApplyLineage(lineage api.Lineage) {
 	}
 }
 
-// computeRetirementTime ignores force unless the relay answers, so that a sync does not wait for a dead host.
+// computeRetirementTime ignores force unless the relay answers or the drain has yet to start, so that a sync does not wait for a dead host.
 func (d Drain) computeRetirementTime(force bool, now time.Time) time.Time {
-	if !d.isFailing() || force && d.Failure.IsRefusal || now.Before(d.At) {
+	if !d.isFailing() || force && (d.Failure.IsRefusal || d.IsUnstarted) || now.Before(d.At) {
 		return now
 	}
 	return d.At.Add(drainBackoff.ComputeBound(d.Failure.Count - 1))
@@ -87,12 +91,21 @@ func IsAccountUnknown(err error) bool {
 // applyRetirementReply also takes it as final if the server at the domain does not know the account or the request.
 func (d *Drain) applyRetirementReply(reply DrainReply, now time.Time) {
 	err := reply.Err
-	if err == nil && d.HasTimedOut() || errors.Is(err, ErrPrematureRetirement) {
-		*d = Drain{At: now, Receipt: reply.Status.Position} // The drain starts again.
+	if err == nil && d.HasTimedOut() && reply.Phase != DrainFinished {
+		resumed := Drain{At: now, Receipt: reply.Status.Position}
+		if reply.Phase == DrainAbsent {
+			resumed.LapsedVersion = d.LapsedVersion
+		}
+		*d = resumed
 		return
 	}
+	if d.IsUnstarted && !d.At.IsZero() { // Like any drain, it is given up after 30 days of requests without an answer.
+		d.Unanswered += min(max(now.Sub(d.At), 0), maxCountedGap)
+		d.IsUnstarted = d.Unanswered < 2*timing.DrainDuration
+	}
 	if d.At = now; err == nil || IsAccountUnknown(err) {
-		d.Receipt, d.IsDue, d.Unanswered, d.Failure, d.LastFetch = reply.Status.Position, false, 0, DrainFailure{}, FetchFailures{}
+		d.AbandonProof()
+		d.Receipt, d.LastFetch = reply.Status.Position, FetchFailures{}
 		return
 	}
 	d.Failure = DrainFailure{Reason: err.Error(), Count: d.Failure.Count + 1, IsRefusal: api.HasCode(err, api.CodeForbidden)}

@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
+	"example.org/vostok/internal/format/drainorder"
 )
 
 // NormalizeName returns name as one line of bounded length.
@@ -96,7 +97,7 @@ func (c *Profile) Load(tx *store.Tx) error {
 // GenerateCredentials returns a random address on domain, with 45 bits of
 // entropy, and a password with 130.
 func GenerateCredentials(domain string) api.Credentials {
-	return FormatCredentials(domain, rand.Text(), rand.Text())
+	return FormatCredentials(domain, rand.Text(), drainorder.DrawPassword(func(int) string { return rand.Text() }))
 }
 
 // FormatCredentials returns the login whose local part is the start of the base32 text name.

@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/format/drainorder"
 )
 
 // ExpireDrains precedes the first login after the device may have been away. It reports whether it has changed a drain.
@@ -35,22 +36,27 @@ func (c *Service) ExpireKnownDrains(ctx context.Context) (hasChanged bool, _ err
 
 // expireDrains changes only a. SaveAccount calls it, so that a merge publishes no mailbox whose drain is overdue.
 func expireDrains(tx *store.Tx, a *announce.Account, now time.Time) (hasChanged bool, _ error) {
-	for _, owner := range a.State.ListRemovedAddresses() {
+	for owner, change := range a.State.IndexRemovals() {
 		drain := a.Progress.Drains[owner]
+		removal := shareDrainStart(a, owner, change)
 		if drain.HasOutdatedEnd(now) {
 			drain.ForgetEnd()
 		}
-		removal := findRemoval(a, owner)
 		// A relay that gets no targets needs no proof.
-		if isOverdue := drain.IsOverdue(removal, now) && !a.State.IsUnforwarded(owner); isOverdue || drain.HasTimedOut() {
-			relay, err := tx.GetRelayState(owner)
-			if err != nil {
+		if isOverdue := drain.IsOverdue(removal, now) && !a.State.IsUnforwarded(owner) || drain.IsRetirementAssumed(); isOverdue || drain.HasTimedOut() {
+			isVostokRelay, err := IsVostokRelay(tx, a, owner)
+			login, _ := a.State.FindCredentials(owner)
+			switch {
+			case err != nil:
 				return false, err
-			}
-			isVostokRelay := drain.HasAnswered() || relay.Incarnation != "" || WasFlagged(a, owner)
-			if isOverdue {
-				drain.ApplyOverdue(removal, isVostokRelay)
-			} else if !isVostokRelay {
+			case isVostokRelay && removal.ConfirmedVersion == 0 && !drainorder.IsGeneratedPassword(login.Password):
+				// The relay has no order key for a proof, so waiting for one would leave the address without a drain.
+				if drain.IsRetirementAssumed() {
+					drain = ledger.Drain{}
+				}
+			case isOverdue:
+				drain.ApplyOverdue(removal, isVostokRelay || drain.IsRetirementAssumed())
+			case !isVostokRelay:
 				drain.AbandonProof()
 			}
 		}
@@ -69,14 +75,27 @@ func WasFlagged(a *announce.Account, owner profile.Address) bool {
 	return slices.ContainsFunc(a.State.Changes, func(change account.Change) bool { return change.Flags[owner] })
 }
 
-// findRemoval returns the last change that has removed owner. An address that a merge has pushed
-// out of a full list gets the last change of the list.
-func findRemoval(a *announce.Account, owner profile.Address) ledger.Removal {
-	removal := a.State.GetLastListChange()
-	for _, change := range a.State.Changes {
-		if slices.Contains(change.Removed, owner) {
-			removal = change
+// IsVostokRelay reports whether the relay of owner has ever shown that it has the API.
+func IsVostokRelay(tx *store.Tx, a *announce.Account, owner profile.Address) (bool, error) {
+	relay, err := tx.GetRelayState(owner)
+	return a.Progress.Drains[owner].HasAnswered() || relay.Incarnation != "" || WasFlagged(a, owner), err
+}
+
+// shareDrainStart adds what this device knows about the start of the drain of owner to the account
+// state, and returns what all devices know. change has removed owner.
+func shareDrainStart(a *announce.Account, owner profile.Address, change account.Change) ledger.Removal {
+	// An entry of Progress.Drains below the time of change is from an earlier removal of owner.
+	if drain := a.Progress.Drains[owner]; int64(drain.OrderedVersion) >= change.Time.Time().Unix() && !drain.Ended && drain.LapsedVersion == 0 {
+		var start account.DrainStart
+		if drain.HasAnswered() && !drain.IsMailed && !drain.EndsAt.IsZero() {
+			start = account.DrainStart{Version: drain.OrderedVersion, EndsAt: account.NewTimestamp(drain.EndsAt)}
 		}
+		a.State.PutDrainStart(owner, change.ID, start)
 	}
-	return ledger.Removal{At: removal.Time.Time(), IsOwn: removal.ID == a.Progress.OwnChange}
+	start, isOrdered := a.State.FindDrainStart(owner, change.ID)
+	removal := ledger.Removal{At: change.Time.Time(), IsOrdered: isOrdered, ConfirmedVersion: start.Version}
+	if start.EndsAt != 0 {
+		removal.EndsAt = start.EndsAt.Time()
+	}
+	return removal
 }

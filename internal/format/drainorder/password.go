@@ -47,3 +47,13 @@ func IsGeneratedPassword(password string) bool {
 	// twice per word of a passphrase.
 	return len(password) >= alphanumericLength && classChangeCount*5 >= len(password)*2
 }
+
+// DrawPassword returns the first result of draw, for the attempts 0, 1 and so on, that IsGeneratedPassword
+// accepts. That rejects up to 1 in 10,000 random passwords, whose accounts would have no order key.
+func DrawPassword(draw func(attempt int) string) string {
+	for attempt := 0; ; attempt++ {
+		if password := draw(attempt); IsGeneratedPassword(password) {
+			return password
+		}
+	}
+}

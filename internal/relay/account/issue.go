@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/drainorder"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -52,7 +53,7 @@ func (s *Service) isIssuedPassword(owner address.Address, password string) bool 
 // IssuePassword returns a new password with which owner can always be created again.
 // Reveal it only once the account exists.
 func (s *Service) IssuePassword(owner address.Address) string {
-	return s.formatIssuedPassword(owner, rand.Text())
+	return drainorder.DrawPassword(func(int) string { return s.formatIssuedPassword(owner, rand.Text()) })
 }
 
 // IssueAccount signs up under credentials that the relay chooses. They follow from seed,
@@ -67,7 +68,9 @@ func (s *Service) IssueAccountIf(ctx context.Context, seed string, check func(co
 		return Account{}, "", err
 	}
 	owner := s.formatIssuedAddress(strings.ToLower(s.computeMAC(localNonceLength, "address nonce", seed)))
-	password = s.formatIssuedPassword(owner, s.computeMAC(passwordNonceLength, "password nonce", seed))
+	password = drainorder.DrawPassword(func(attempt int) string {
+		return s.formatIssuedPassword(owner, s.computeMAC(passwordNonceLength, "password nonce"+strings.Repeat("+", attempt), seed))
+	})
 	admit := func(ctx context.Context) error {
 		if err := s.gate.AdmitSignUp(ctx); err != nil {
 			return err

@@ -1,6 +1,7 @@
 package population
 
 import (
+	"crypto/sha256"
 	"encoding/base32"
 	"fmt"
 	"iter"
@@ -8,6 +9,7 @@ import (
 	"strconv"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/drainorder"
 )
 
 // Account is a mailbox that exists at the start of the run.
@@ -48,8 +50,13 @@ func (p *Population) ScanRelayAccounts(relay int) iter.Seq[Account] {
 func (p *Population) deriveAccount(user, relay int) Account {
 	secret := p.source.deriveKey(purposePassword, user, relay)
 	return Account{
-		Address:  address.Address(fmt.Sprintf("u%08d@%s", user, FormatRelayDomain(relay))),
-		Password: base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(secret[:20]),
+		Address: address.Address(fmt.Sprintf("u%08d@%s", user, FormatRelayDomain(relay))),
+		Password: drainorder.DrawPassword(func(attempt int) string {
+			if attempt > 0 {
+				secret = sha256.Sum256(secret[:])
+			}
+			return base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(secret[:20])
+		}),
 	}
 }
 
