@@ -46,3 +46,13 @@ func TestErrorEscapesRemoteText(t *testing.T) {
 		t.Fatalf("error text %q contains an escape character", text)
 	}
 }
+
+func TestResponseOfAnyRelayHasASmallLimit(t *testing.T) {
+	body := `{"record_relays":[` + strings.Repeat(`"",`, maxSmallResponseSize/3) + `""]}`
+	if _, err := newRespondingClient(http.StatusOK, body).GetInfo(t.Context(), "a.test"); err == nil || !strings.Contains(err.Error(), "exceeds") {
+		t.Errorf("long list: error is %v, expected the size limit", err)
+	}
+	if _, err := newRespondingClient(http.StatusNotFound, body).GetInfo(t.Context(), "a.test"); !errors.Is(err, ErrUnsupported) {
+		t.Errorf("long 404 page: error is %v, expected ErrUnsupported", err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/format/record"
 )
 
 // Credentials are the login of one account.
@@ -138,9 +140,13 @@ func (c *Client) roundTrip(ctx context.Context, call request, result any) error 
 		return err
 	}
 	defer response.Body.Close()
-	data, err := io.ReadAll(io.LimitReader(response.Body, MaxBodySize+1))
+	maxBytes := getMaxResponseSize(result)
+	data, err := io.ReadAll(io.LimitReader(response.Body, int64(maxBytes)+1))
 	if err != nil {
 		return fmt.Errorf("read response: %w", err)
+	}
+	if len(data) > maxBytes && response.StatusCode < http.StatusMultipleChoices {
+		return fmt.Errorf("response exceeds %d bytes", maxBytes)
 	}
 	err = decodeResponse(response.StatusCode, data, result)
 	if errors.Is(err, ErrUnsupported) {
@@ -151,10 +157,24 @@ func (c *Client) roundTrip(ctx context.Context, call request, result any) error 
 	return err
 }
 
-func decodeResponse(httpStatus int, data []byte, result any) error {
-	if len(data) > MaxBodySize {
-		return fmt.Errorf("response exceeds %d bytes", MaxBodySize)
+// maxSmallResponseSize limits the responses that any relay may be asked for. Their length
+// thus bounds the memory of their decoded form.
+const maxSmallResponseSize = 64 << 10
+
+// getMaxResponseSize returns the limit for the response that is decoded into result. Only the relay
+// of an account can send more than one record.
+func getMaxResponseSize(result any) int {
+	switch result.(type) {
+	case *RecordResults, *UploadList, *DeliveryReport, *FetchedPage:
+		return MaxBodySize
+	case *RecordResult:
+		return maxSmallResponseSize + base64.StdEncoding.EncodedLen(record.MaxCiphertextSize)
+	default:
+		return maxSmallResponseSize
 	}
+}
+
+func decodeResponse(httpStatus int, data []byte, result any) error {
 	if httpStatus >= http.StatusMultipleChoices {
 		var refusal Error
 		if json.Unmarshal(data, &refusal) == nil && refusal.Code != "" {

@@ -21,17 +21,26 @@ func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuer
 		return answers, err
 	}
 	return answers, s.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
-		delayedIDs := map[address.Address]map[api.DeliveryID]bool{}
+		missing := map[address.Address]map[api.DeliveryID]bool{}
 		for index, query := range queries {
-			delayed, found := delayedIDs[query.Address]
-			if !found && slices.ContainsFunc(answers[index], isMissing) && query.Address.Domain() == s.options.Accounts.Domain() {
-				if delayed, err = s.listDelayedForwardIDs(reader, query.Address); err != nil {
-					return err
-				}
-				delayedIDs[query.Address] = delayed
-			}
 			for idIndex, id := range query.IDs {
-				if delayed[id] {
+				if !isMissing(answers[index][idIndex]) || query.Address.Domain() != s.options.Accounts.Domain() {
+					continue
+				}
+				if missing[query.Address] == nil {
+					missing[query.Address] = map[api.DeliveryID]bool{}
+				}
+				missing[query.Address][id] = false
+			}
+		}
+		for owner, ids := range missing {
+			if err := s.markDelayedForwards(reader, owner, ids); err != nil {
+				return err
+			}
+		}
+		for index, query := range queries {
+			for idIndex, id := range query.IDs {
+				if missing[query.Address][id] {
 					answers[index][idIndex] = api.DeliveryAnswer{Status: api.DeliveryRetryAfter}
 				}
 			}
@@ -40,27 +49,30 @@ func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuer
 	})
 }
 
-// listDelayedForwardIDs returns the forward IDs of owner's slices that are in a target's backlog. The queue has no
-// index of slices, so it returns all of them for a target whose relay is queue.BacklogAge behind.
-func (s *Service) listDelayedForwardIDs(reader store.Reader, owner address.Address) (map[api.DeliveryID]bool, error) {
+// markDelayedForwards sets each key of ids to true that is the forward ID of one of owner's slices in a target's backlog.
+// The queue has no index of slices, so all of them count for a target whose relay is queue.BacklogAge behind.
+func (s *Service) markDelayedForwards(reader store.Reader, owner address.Address, ids map[api.DeliveryID]bool) error {
 	current, err := readState(reader, owner)
 	if err != nil || !current.isActive() || current.stripsSliceIDs() {
-		return nil, err
+		return err
 	}
-	ids := map[api.DeliveryID]bool{}
+	remainingCount := len(ids)
 	for _, entry := range current.targets {
 		isBehind := s.options.Queue.GetDestination(entry.address.Domain()).HasBacklog
-		if !isBehind && !entry.hasBacklog() {
+		if remainingCount == 0 || !isBehind && !entry.hasBacklog() {
 			continue
 		}
 		if err := s.options.Mailboxes.Scan(reader, owner, 0, func(message mailbox.Message) (bool, error) {
 			if message.IsSlice() && !message.DeliveryID.IsZero() && (isBehind || entry.needsFromBacklog(message)) {
-				ids[message.DeliveryID.DeriveForwardID(entry.address)] = true
+				id := message.DeliveryID.DeriveForwardID(entry.address)
+				if isMarked, isAsked := ids[id]; isAsked && !isMarked {
+					ids[id], remainingCount = true, remainingCount-1
+				}
 			}
-			return true, nil
+			return remainingCount > 0, nil
 		}); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return ids, nil
+	return nil
 }

@@ -1,7 +1,12 @@
 package drain_test
 
 import (
+	"fmt"
+	"runtime"
 	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -43,4 +48,29 @@ func TestOnlyTheForwardIDOfADelayedSliceIsToBeRetried(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestQueryNeedsNoMemoryForTheSlicesThatItDoesNotAskAbout(t *testing.T) {
+	const updateCount, packetCount = 250, 200
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		_, err := d.drains.Start(d.t.Context(), drainedAddress, api.DrainRequest{ForwardTo: []address.Address{firstTarget}})
+		require.NoError(d.t, err)
+		for index := range updateCount {
+			update := newSlices(fmt.Sprint("update", index), drainedAddress, packetCount)
+			for packet := range update.Recipients {
+				update.DeliveryIDs = append(update.DeliveryIDs, api.DeliveryID{1, byte(index), byte(packet)})
+			}
+			d.Deliver(update)
+		}
+		d.runLocked(func() { d.laggingDomain = firstTarget.Domain() })
+		query := api.DeliveryQuery{Address: drainedAddress, IDs: []api.DeliveryID{api.DeliveryID{1, 5, 5}.DeriveForwardID(firstTarget)}}
+		synctest.Wait()
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		answers, err := d.drains.FindDeliveries(d.t.Context(), []api.DeliveryQuery{query})
+		runtime.ReadMemStats(&after)
+		require.NoError(d.t, err)
+		require.Equal(d.t, api.DeliveryRetryAfter, answers[0][0].Status)
+		require.Less(d.t, after.TotalAlloc-before.TotalAlloc, uint64(2<<20))
+	})
 }

@@ -1,7 +1,6 @@
 package httpd
 
 import (
-	"cmp"
 	"net/http"
 	"strconv"
 
@@ -50,7 +49,7 @@ func (h RecordAPI) postRecordExchange(request *http.Request, owner address.Addre
 	ctx, meter := h.Records.MeterResults(request.Context(), budget.GetOwner(request.Context()))
 	ctx.Value(requestMemoryKey{}).(*requestMemory).results = meter
 	results, err := h.Records.Exchange(ctx, owner, operations)
-	return api.RecordResults{Results: results}, cmp.Or(err, meter.GetError())
+	return api.RecordResults{Results: results}, err
 }
 
 func decodeOperations(request *http.Request) ([]api.RecordOperation, error) {

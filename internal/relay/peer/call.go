@@ -68,6 +68,11 @@ func (s *Service) Send(ctx context.Context, host string, kind Kind, payload Payl
 		case isLarge:
 			s.idleLinks.Put(host, chosen)
 		}
+		if limit := kind.getMaxResponseBytes(); len(response.Body) > limit {
+			if response.Body = fmt.Appendf(nil, "the response exceeds %d bytes", limit); response.Status == StatusOK {
+				response.Status = StatusTooLarge
+			}
+		}
 		if err == nil {
 			if response.IsRepeat = isRepeat; payload.ReleasesHead && response.followsRequest && !isRepeat {
 				ReleaseBuffer(payload.Head)

@@ -51,6 +51,16 @@ const (
 // hasHeartbeats reports whether every relay that serves the kind sends heartbeats.
 func (k Kind) hasHeartbeats() bool { return k > KindRecords }
 
+// getMaxResponseBytes returns the most that a caller of the kind gets.
+func (k Kind) getMaxResponseBytes() int {
+	switch k {
+	case KindNotice, KindMoveLink, KindPartner:
+		return 2 << 10
+	default:
+		return MaxResponseBytes
+	}
+}
+
 // textUnknownKind starts the response to a kind that a relay does not have.
 const textUnknownKind = "unknown request kind"
 

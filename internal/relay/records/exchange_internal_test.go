@@ -67,7 +67,7 @@ func TestRepeatedWriteReportsOnlyACertainConflict(t *testing.T) {
 		{true, writtenSequence, api.CodeConflict},
 		{true, writtenSequence - 1, api.CodeConflict},
 	} {
-		conflict := api.RecordResult{Record: &record.Record{Sequence: test.storedSequence}, Error: api.Errorf(api.CodeConflict, "conflict")}
+		conflict := api.RecordResult{Record: &record.Record{Sequence: test.storedSequence, Signature: make([]byte, 64)}, Error: api.Errorf(api.CodeConflict, "conflict")}
 		body, err := json.Marshal(api.RecordResults{Results: []api.RecordResult{conflict}})
 		if err != nil {
 			t.Fatal(err)

@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/counter"
 )
 
@@ -42,6 +43,7 @@ var lookupCount = counter.New("record_lookups", "Copies of contacts' records tha
 type recordRelays interface {
 	sendPoll(ctx context.Context, domain string, request changePoll) (changePoll, error)
 	ExchangeBatch(ctx context.Context, operations []api.RecordOperation) []api.RecordResult
+	MeterResults(ctx context.Context, owner budget.Owner) (context.Context, *ResultMeter)
 }
 
 // lookupService answers the lookups of all accounts. It reads a record once, subscribes to it, and then only
@@ -249,7 +251,9 @@ func (l *lookupService) answerBatch(current *source, batch *lookupBatch) {
 		operations[index] = api.RecordOperation{Relay: current.domain, Key: key, Watch: true}
 	}
 	results := make(map[record.Key]api.RecordResult, len(keys))
-	for index, result := range l.relays.ExchangeBatch(l.ctx, operations) {
+	ctx, meter := l.relays.MeterResults(l.ctx, budget.IdentifyPeer("lookups on "+address.GetRegisteredDomain(current.domain)))
+	defer meter.Release()
+	for index, result := range l.relays.ExchangeBatch(ctx, operations) {
 		results[keys[index]] = result
 	}
 

@@ -15,6 +15,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/relay/budget"
 )
 
 const testMemoryBytes = 1 << 20
@@ -64,6 +65,10 @@ func (f *lookupFixture) sendPoll(_ context.Context, _ string, request changePoll
 		return changePoll{}, errUnreachable
 	}
 	return decodePoll(response.encode())
+}
+
+func (f *lookupFixture) MeterResults(ctx context.Context, _ budget.Owner) (context.Context, *ResultMeter) {
+	return ctx, nil
 }
 
 func (f *lookupFixture) ExchangeBatch(_ context.Context, operations []api.RecordOperation) (results []api.RecordResult) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
@@ -46,17 +47,27 @@ func TestLargeResultsNeedMemoryFromTheBudget(t *testing.T) {
 		Domain: ownRelay, Store: database, Clock: clock.System(), ExpiryClock: clock.System(), Logger: slog.New(slog.DiscardHandler),
 		RelayQuotaBytes: totalBytes, Memory: memory,
 	})
-	requireStatus := func(operations []api.RecordOperation, expected peer.Status) {
+	countRecords := func(operations []api.RecordOperation) (recordCount int) {
 		t.Helper()
 		body, err := json.Marshal(api.RecordExchange{Operations: operations})
+		require.NoError(t, err)
 		response := service.ServePeer(t.Context(), peer.Request{Sender: recordRelay, Length: len(body), Body: bytes.NewReader(body), Interrupt: func() {}})
-		if err != nil || response.Status != expected {
-			t.Fatalf("%d operations got status %#x and the error %v, expected %#x", len(operations), response.Status, err, expected)
+		require.Equal(t, peer.StatusOK, response.Status)
+		var decoded api.RecordResults
+		require.NoError(t, json.Unmarshal(response.Body, &decoded))
+		for _, result := range decoded.Results {
+			if result.Record != nil {
+				recordCount++
+			} else if result.Error != nil {
+				require.Equal(t, api.CodeUnavailable, result.Error.Code)
+			}
 		}
+		return recordCount
 	}
 	writes, reads := buildLargestExchange(t)
-	requireStatus(writes, peer.StatusOK)
-	if requireStatus(reads, peer.StatusOK); memory.GetStats().Held != 0 {
+	countRecords(writes)
+	require.Equal(t, 29, countRecords(reads), "the records that fit in one response")
+	if memory.GetStats().Held != 0 {
 		t.Fatalf("%d bytes are still held", memory.GetStats().Held)
 	}
 	for amount := int64(totalBytes / 4); amount > 1<<20; amount /= 2 {
@@ -64,8 +75,8 @@ func TestLargeResultsNeedMemoryFromTheBudget(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	requireStatus(reads, peer.StatusUnavailable)
-	requireStatus(reads[:1], peer.StatusOK)
+	require.Less(t, countRecords(reads), 8)
+	require.Equal(t, 1, countRecords(reads[:1]))
 }
 
 func TestSmallestRelayServesTheLargestResults(t *testing.T) {

@@ -63,10 +63,12 @@ func (s *Service) sendExchange(ctx context.Context, domain string, exchange api.
 	if len(decoded.Results) != len(operations) {
 		return nil, fmt.Errorf("response of relay %s has %d results, expected %d", domain, len(decoded.Results), len(operations))
 	}
+	replaceInvalidResults(domain, decoded.Results)
 	if response.IsRepeat {
 		api.ReplaceAmbiguousConflicts(operations, decoded.Results)
 	}
 	chargeResults(ctx, decoded.Results)
+	detachRecords(decoded.Results, len(response.Body))
 	return decoded.Results, nil
 }
 
@@ -104,10 +106,9 @@ func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Resp
 	}
 	ctx, meter := s.MeterResults(ctx, owner)
 	defer meter.Release()
+	// A response that is too large would also fail the other accounts' operations in it.
+	meter.maxBytes = peer.MaxResponseBytes - 2*api.MaxRecordOperations*freeRecordBytes
 	results, err := s.Apply(store.WithOwner(ctx, store.Owner("peer:"+request.Sender)), request.Sender, exchange.Operations)
-	if meter.GetError() != nil {
-		return peer.Response{Status: peer.StatusUnavailable, Body: []byte(budget.ErrBusy.Error())}
-	}
 	if err == nil && isBinary(body) {
 		body = encodeResults(results)
 	} else if err == nil {
