@@ -213,6 +213,8 @@ func (s *Server) ManageAccount(ctx context.Context, request AccountRequest) (inf
 			if err := set.accounts.Register(ctx, owner, password); err != nil {
 				return fmt.Errorf("cannot create %s: %s", owner, strings.TrimPrefix(err.Error(), account.ErrDenied.Error()+": "))
 			}
+		} else if err := set.accounts.Recover(ctx, owner); err != nil {
+			return fmt.Errorf("%s: %w", owner, err)
 		} else if request.Action != AccountShow {
 			if err := s.store.Update(ctx, func(tx *store.Tx) error { return applyAccountAction(tx, set, owner, request.Action) }); err != nil {
 				return err

@@ -20,7 +20,6 @@ import (
 	"example.org/vostok/internal/relay/backup"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
-	"example.org/vostok/internal/relay/witness"
 )
 
 const (
@@ -216,8 +215,8 @@ func prepareRestoredStore(ctx context.Context, directory string, history restore
 	recordedSkip := history.loadUIDSkip(config.Domain)
 	// An empty position detaches the store from the cluster that it came from.
 	err = errors.Join(database.GetDisk().ResetLog(nil, 0, 0), database.Update(ctx, func(tx *store.Tx) (err error) {
-		uidSkip, err = mailbox.BeginIncarnationAfter(tx, recordedSkip)
-		return errors.Join(err, witness.MarkTakeover(tx))
+		uidSkip, err = recordTakeover(tx, recordedSkip)
+		return err
 	}))
 	summary.IsRecorded = err == nil && history.saveUIDSkip(config.Domain, uidSkip)
 	return err

@@ -82,6 +82,10 @@ func TestBackupFindsAKeyOutsideTheDirectory(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(content, []byte(config.DKIM.KeyFile), []byte(keyFile)), 0o600))
 	require.NoError(t, os.Rename(filepath.Join(config.Directory, config.DKIM.KeyFile), filepath.Join(config.Directory, keyFile)))
-	_, err = relay.Backup(t.Context(), config.Directory, io.Discard)
-	require.NoError(t, err)
+	relays.Reconfigure(0, func(config *relay.Config) { config.DKIM.KeyFile = keyFile })
+	login, restore := relays.CreateAccount(0), backUpRelay(t, relays)
+	require.NoError(t, os.Remove(filepath.Join(config.Directory, keyFile)))
+	restore()
+	backUpRelay(t, relays)() // This one has only the copy.
+	relays.FetchMail(login)
 }

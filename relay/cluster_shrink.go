@@ -9,9 +9,8 @@ import (
 
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
-	"example.org/vostok/internal/relay/witness"
+	"example.org/vostok/internal/relay/store"
 )
 
 const (
@@ -140,7 +139,11 @@ func DetachWithOptions(ctx context.Context, directory string, options Options, n
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(database.Update(ctx, mailbox.BeginIncarnation), database.Update(ctx, witness.MarkTakeover), database.Close()); err != nil {
+	err = database.Update(ctx, func(tx *store.Tx) error {
+		_, err := recordTakeover(tx, 0)
+		return err
+	})
+	if err := errors.Join(err, database.Close()); err != nil {
 		return err
 	}
 	return removeMembership(config)

@@ -311,7 +311,11 @@ func (c *Config) resolvePath(name string) string {
 	if filepath.IsAbs(name) {
 		return name
 	}
-	return filepath.Join(c.Directory, name)
+	path := filepath.Join(c.Directory, name)
+	if copied := filepath.Join(c.Directory, formatCopiedName(name)); !filepath.IsLocal(name) && !isPresent(path) && isPresent(copied) {
+		return copied
+	}
+	return path
 }
 
 func (c *Config) getMailboxLimits(limits LimitsConfig) mailbox.Limits {

@@ -18,13 +18,14 @@ import (
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/uptime"
 )
 
 // ImportOptions say what Import takes over.
 type ImportOptions struct {
 	// MailboxesDirectory has one subdirectory per address.
 	MailboxesDirectory string
-	// DKIMKeyFile, unless empty, is a PEM file named SELECTOR.private.
+	// DKIMKeyFile, unless empty, is a PEM file named SELECTOR.private. It replaces the relay's key until that has served accounts.
 	DKIMKeyFile string
 	// ReportProgress, unless nil, is called after each mailbox, one call at a time.
 	ReportProgress func(doneCount, totalCount int)
@@ -35,6 +36,8 @@ type ImportSummary struct {
 	importer.Summary
 	// DKIMSelector is empty unless a key was imported.
 	DKIMSelector string `json:"dkim_selector,omitempty"`
+	// KeepsDKIMKey is true if the relay has served accounts with another key than the named one, which therefore stays.
+	KeepsDKIMKey bool `json:"keeps_dkim_key,omitempty"`
 }
 
 // offlineRelay is the store of a stopped one-node relay, with its accounts and mailboxes.
@@ -97,6 +100,10 @@ func Import(ctx context.Context, directory string, options ImportOptions) (summa
 		}
 	}
 	err = useOfflineRelay(ctx, config, func(relay offlineRelay) (err error) {
+		var hasServed bool
+		if hasServed, err = relay.hasServedAccounts(ctx); err != nil {
+			return err
+		}
 		summary.Summary, err = importer.Run(ctx, importer.Options{
 			Directory: options.MailboxesDirectory, Store: relay.store, Accounts: relay.accounts, Mailboxes: relay.mailboxes,
 			Clock: clock.System(), ExpiryClock: relay.expiryClock, MaxMessageBytes: config.Limits.MessageBytes, ReportProgress: options.ReportProgress,
@@ -104,9 +111,27 @@ func Import(ctx context.Context, directory string, options ImportOptions) (summa
 		if err != nil || keyPEM == nil {
 			return err
 		}
-		return installDKIMKey(config, summary.DKIMSelector, keyPEM)
+		if !hasServed {
+			return installDKIMKey(config, summary.DKIMSelector, keyPEM)
+		}
+		current, _ := os.ReadFile(config.resolvePath(config.DKIM.KeyFile)) // An unreadable key stays too.
+		if !bytes.Equal(current, keyPEM) || config.DKIM.Selector != summary.DKIMSelector {
+			summary.DKIMSelector, summary.KeepsDKIMKey = "", true
+		}
+		return nil
 	})
 	return summary, err
+}
+
+// hasServedAccounts reports whether issued credentials or copies on the witnesses may depend on the DKIM key.
+func (r offlineRelay) hasServedAccounts(ctx context.Context) (hasServed bool, _ error) {
+	err := r.store.View(ctx, func(reader store.Reader) error {
+		lastRun, uptimeErr := uptime.Load(reader)
+		isEmpty, err := account.IsTableEmpty(reader)
+		hasServed = !lastRun.SavedAt.IsZero() && !isEmpty
+		return errors.Join(uptimeErr, err)
+	})
+	return hasServed, err
 }
 
 // readForeignDKIMKey returns the key as PKCS #8. OpenDKIM and older OpenSSL write PKCS #1.

@@ -143,7 +143,7 @@ type Minimization struct {
 // safe. A minimization cannot be undone, so the relay's uptime must confirm the wall clock.
 func (s *Server) IsMinimizable(ctx context.Context) bool {
 	status, err := s.GetStatus(ctx)
-	if err != nil || status.Shutdown == nil || status.IsMinimal || status.Cluster != nil {
+	if err != nil || status.Shutdown == nil || status.IsMinimal || status.Cluster != nil || s.isRecovering(ctx) {
 		return false
 	}
 	date := status.Shutdown.Date

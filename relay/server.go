@@ -102,6 +102,11 @@ type Server struct {
 	closeErr       error
 	// ignoresWitnesses is set by checkWitnesses, before the services start.
 	ignoresWitnesses bool
+	// wasInterrupted is true from a start that finds the serving marker until the services have skipped UIDs.
+	wasInterrupted   atomic.Bool
+	hasServingMarker bool
+	// witnessCheckDuration is the time.Duration that checkWitnesses has taken of the first start's timeout.
+	witnessCheckDuration atomic.Int64
 	// stopCause is set by a service that has stopped the relay.
 	stopCause atomic.Pointer[error]
 }
@@ -136,6 +141,7 @@ func (s *Server) start(ctx context.Context) (err error) {
 	if s.signer, err = s.config.loadSigner(); err != nil {
 		return err
 	}
+	s.readServingMarker()
 	// The store's lock comes first: it keeps a second process from taking over
 	// the admin socket.
 	membership, err := replica.ReadMembership(s.config.resolvePath(membershipFileName))
@@ -149,6 +155,7 @@ func (s *Server) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	s.createServingMarker()
 	if s.monitor, err = s.startMonitor(); err != nil {
 		return err
 	}
@@ -244,6 +251,7 @@ func (s *Server) Close() error {
 		for _, socket := range s.sockets {
 			errs = append(errs, socket.Close())
 		}
+		s.removeServingMarker()
 		if s.store != nil {
 			errs = append(errs, s.store.Close())
 		}

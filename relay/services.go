@@ -156,7 +156,10 @@ func (s *Server) buildServices(ctx context.Context) (*services, error) {
 	if err := s.store.BeginEpoch(ctx); err != nil {
 		return nil, err
 	}
-	var err error
+	err := s.skipInterruptedUIDs(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if set.expiryClock, err = loadExpiryClock(ctx, s.store, s.options.Clock); err != nil {
 		return nil, err
 	}
@@ -173,6 +176,9 @@ func (s *Server) buildServices(ctx context.Context) (*services, error) {
 		return nil, err
 	}
 	if err := s.buildPartnerMonitor(ctx, set); err != nil {
+		return nil, err
+	}
+	if err := s.buildCopies(ctx, set); err != nil {
 		return nil, err
 	}
 	return set, nil

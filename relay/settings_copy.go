@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net/url"
 	"os"
 	"path/filepath"
 
@@ -17,14 +18,25 @@ func (c *Config) listKeyFiles() []*string {
 	return []*string{&c.DKIM.KeyFile, &c.TLS.CertificateFile, &c.TLS.KeyFile, &c.TLS.ACMECAFile, &c.Apps.TURNSecretFile}
 }
 
-// copyKeyFiles copies those keys and certificates that are in the relay's directory to
-// directory. It skips missing ones.
+// outsideKeysDirectoryName has the copies of the files that a relative path names outside the relay's directory. The
+// relay uses such a copy only while the file is missing, so a certificate that another program renews stays current.
+const outsideKeysDirectoryName = "outside-keys"
+
+// formatCopiedName returns the name, within a relay's directory, of the copy of the file with the relative path name.
+func formatCopiedName(name string) string {
+	if filepath.IsLocal(name) {
+		return name
+	}
+	return filepath.Join(outsideKeysDirectoryName, "file-"+url.PathEscape(filepath.Clean(name)))
+}
+
+// copyKeyFiles copies those keys and certificates that have a relative path to directory. It skips missing ones.
 func (c *Config) copyKeyFiles(directory string) error {
 	for _, name := range append(c.listKeyFiles(), new(savedCertificateFileName)) {
-		if !filepath.IsLocal(*name) {
+		if *name == "" || filepath.IsAbs(*name) {
 			continue
 		}
-		if err := copySmallFile(c.resolvePath(*name), filepath.Join(directory, *name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := copySmallFile(c.resolvePath(*name), filepath.Join(directory, formatCopiedName(*name))); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -59,13 +71,6 @@ func (c *Config) copyUsableSettings(directory string) error {
 	}
 	if err := copySmallFile(c.resolvePath(sealFileName), filepath.Join(directory, sealFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
-	}
-	for _, name := range copied.listKeyFiles() {
-		if !filepath.IsLocal(*name) { // It was not copied.
-			if *name, err = filepath.Abs(c.resolvePath(*name)); err != nil {
-				return err
-			}
-		}
 	}
 	copied.Directory = directory
 	if _, err := copied.loadSigner(); err != nil || copied.TLS.ACMEDirectory != "" {

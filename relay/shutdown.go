@@ -145,6 +145,11 @@ func (s *Server) SetForward(ctx context.Context, forward Forward) (Forward, erro
 	}
 	var status api.DrainStatus
 	err = s.useServices(func(set *services) (err error) {
+		for _, involved := range append([]address.Address{owner}, targets...) {
+			if err := set.accounts.Recover(ctx, involved); err != nil {
+				return fmt.Errorf("%s: %w", involved, err)
+			}
+		}
 		status, err = set.drains.Override(ctx, owner, targets)
 		return err
 	})

@@ -8,7 +8,6 @@ import (
 	"syscall"
 
 	"example.org/vostok/internal/relay/listener"
-	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/store/segment"
@@ -92,10 +91,11 @@ func prepareStore(ctx context.Context, database *store.Store, domain string) err
 	}
 	return database.Update(ctx, func(tx *store.Tx) error {
 		// The lost transactions may have assigned UIDs.
-		if hasLoss, err := tx.TakeNewLoss(); err != nil || !hasLoss {
-			return err
+		hasLoss, err := tx.TakeNewLoss()
+		if err == nil && hasLoss {
+			_, err = recordLoss(tx, 0)
 		}
-		return mailbox.BeginIncarnation(tx)
+		return err
 	})
 }
 

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"example.org/vostok/internal/relay/store"
 )
@@ -51,11 +52,13 @@ type AcceptedDamage struct {
 	BlobCount int `json:"blob_count"`
 	// Loss describes the confirmed writes that were lost, or is empty.
 	Loss string `json:"loss"`
+	// Witnesses are the silent ones, which the relay no longer asks for what it has lost.
+	Witnesses []string `json:"witnesses,omitempty"`
 }
 
 // AcceptDamage gives up what ListDamage names, so that the relay is healthy, can be
 // backed up and takes sign-ups again. Damaged rows cannot be given up. On three nodes,
-// a message that another node may have intact needs [AcceptLoss].
+// a message that another node may have intact needs [AcceptLoss]. That also gives up the copies on silent witnesses.
 func (s *Server) AcceptDamage(ctx context.Context, options ...NodeOption) (accepted AcceptedDamage, err error) {
 	disk := s.getDisk()
 	if rows := disk.GetDamage().Rows; rows != "" {
@@ -70,8 +73,13 @@ func (s *Server) AcceptDamage(ctx context.Context, options ...NodeOption) (accep
 	if accepted.BlobCount, err = disk.AbandonBlobs(damaged); err != nil {
 		return accepted, err
 	}
-	err = s.useServices(func(*services) error {
-		err := s.store.Update(ctx, func(tx *store.Tx) (err error) {
+	err = s.useServices(func(set *services) (err error) {
+		if slices.Contains(options, AcceptLoss) {
+			if accepted.Witnesses, err = set.copies.AbandonSilentSources(ctx); err != nil {
+				return err
+			}
+		}
+		err = s.store.Update(ctx, func(tx *store.Tx) (err error) {
 			accepted.Loss, err = store.GetLoss(tx)
 			tx.AcceptLoss()
 			return err

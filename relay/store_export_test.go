@@ -29,8 +29,10 @@ func (s *Server) ReadWitnessedGeneration(ctx context.Context, client *api.Client
 // CountPendingCopies returns the number of values that the relay has yet to write to a witness.
 func (s *Server) CountPendingCopies() (count int) {
 	_ = s.useServices(func(set *services) error {
-		count = set.copies.CountPending()
-		return nil
+		return s.store.View(context.Background(), func(reader store.Reader) (err error) {
+			count, err = set.copies.CountPending(reader)
+			return err
+		})
 	})
 	return count
 }

@@ -20,5 +20,6 @@ func listMigrations(_ string) []store.Migration {
 		federation.NewMigration(),
 		{Format: 5, Name: "origin", Step: mailbox.MigrateOrigin},
 		uptime.NewMigration(),
+		{Format: 6, Name: "witness revisions", Step: migrateWitnessRevisions},
 	}, queue.ListMigrations()...)
 }

@@ -92,6 +92,11 @@ func (s *Server) GetFullStatus(ctx context.Context) (Status, error) {
 	if status.Cluster != nil && !status.Cluster.IsRedundant() {
 		status.Problems = append(status.Problems, "the relay is not redundant: the loss of a further node would stop it")
 	}
+	if silent := s.listSilentSources(); len(silent) > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf(
+			"no answer from %s, which may have accounts that this relay has lost, so new accounts cannot choose their names; "+
+				"if a witness is gone for good, run `vostok relay accept-damage --accept-loss`", strings.Join(silent, ", ")))
+	}
 	if status.DefersSignUps {
 		status.Problems = append(status.Problems, fmt.Sprintf(
 			"the relay defers sign-ups, because its %d connections or its disk allow no further account; give it more memory, file descriptors, disk space or limits.connections", status.ConnectionLimit))

@@ -8,10 +8,11 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/account"
-	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/witness"
@@ -41,7 +42,9 @@ func (s *Server) checkWitnesses(ctx context.Context) error {
 	}
 	transport := s.options.Network.NewHTTPTransport()
 	defer transport.CloseIdleConnections()
+	startedAt := time.Now()
 	err = witness.Check(ctx, s.buildWitnessOptions(), api.NewClient(transport).GetRecord)
+	s.witnessCheckDuration.Store(int64(time.Since(startedAt)))
 	if outdated, isOutdated := errors.AsType[*witness.OutdatedError](err); isOutdated {
 		return s.continueAbove(ctx, outdated)
 	}
@@ -65,25 +68,32 @@ func (s *Server) continueAbove(ctx context.Context, outdated *witness.OutdatedEr
 	if outdated.IsMinimal() && !isMinimal && s.node.Load() == nil && !s.config.wasSealed() {
 		return cmp.Or(s.config.writeSeal(), s.config.checkNotSealed())
 	}
-	return outdated.ContinueAbove(ctx, s.buildWitnessOptions(), mailbox.ContinueAbove)
+	return outdated.ContinueAbove(ctx, s.buildWitnessOptions(), recordWitnessedLoss)
 }
 
 // newWitnessTask returns the task that publishes the store's generation, and acts if the store is an old copy.
 func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 	publisher := witness.Publisher{
-		Options: s.buildWitnessOptions(), UIDSkip: set.mailboxes.GetUIDSkip(), OverwritesRecords: s.ignoresWitnesses,
+		Options: s.buildWitnessOptions(), OverwritesRecords: s.ignoresWitnesses,
 		Exchange: set.records.ExchangeBatch, SuggestRelays: set.records.GetDirectory().Suggest,
 	}
-	runCopies := s.newCopiesTask(set)
+	publisher.UIDSkip = set.mailboxes.GetUIDSkip()
 	return func(ctx context.Context) (err error) {
-		set.goroutines.Go(func() { runCopies(ctx) })
+		if set.copies != nil {
+			set.goroutines.Go(func() { set.copies.Run(ctx) })
+		}
 		if publisher.IsCluster, err = replica.IsReplicated(publisher.Store); err != nil {
 			return err
 		}
 		if publisher.IsMinimal, err = isMinimalStore(ctx, publisher.Store); err != nil {
 			return err
 		}
-		err = publisher.Run(ctx)
+		checks, checkCtx := errgroup.WithContext(ctx)
+		checks.Go(func() error { return publisher.Run(checkCtx) })
+		if set.copies != nil && !s.ignoresWitnesses {
+			checks.Go(func() error { return set.copies.CheckPositions(checkCtx) })
+		}
+		err = checks.Wait()
 		if outdated, isOutdated := errors.AsType[*witness.OutdatedError](err); isOutdated {
 			if publisher.IsCluster {
 				set.outdated <- outdated
@@ -95,24 +105,6 @@ func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 			s.stopServing(err)
 		}
 		return err
-	}
-}
-
-// newCopiesTask must precede the first transaction of set.
-func (s *Server) newCopiesTask(set *services) func(context.Context) {
-	if s.options.KeepsNoCopies {
-		return func(context.Context) {}
-	}
-	copies := witness.NewCopies(s.buildWitnessOptions(), set.records.ExchangeBatch)
-	set.accounts.KeepCopies(copies, set.mailboxes.IsRecovering)
-	set.drains.KeepCopies(copies, s.options.Clock)
-	set.copies = copies
-	return func(ctx context.Context) {
-		set.goroutines.Go(func() { copies.Run(ctx) })
-		set.goroutines.Go(func() { set.drains.RecoverLostAccounts(ctx) })
-		if err := copies.Recover(ctx, set.drains.ApplyCopies); err != nil && ctx.Err() == nil {
-			s.options.Logger.Error("cannot recover the drains that are newer than the store; the next start tries again", "error", err)
-		}
 	}
 }
 

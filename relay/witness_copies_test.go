@@ -211,7 +211,7 @@ func TestRestoredRelayRecoversRestrictionsAndBansDeletedAccounts(t *testing.T) {
 func TestRestoredRelayRepeatsALookupThatNoWitnessHasAnswered(t *testing.T) {
 	relays := startRelayWithCopies(t)
 	restore := backUpRelay(t, relays)
-	mover, target := relays.CreateAccount(0), relays.CreateAccount(1)
+	mover, target := createIssuedAccount(t, relays), relays.CreateAccount(1)
 	_, err := relays.Server(0).SetForward(t.Context(), relay.Forward{Address: mover.Address.String(), ForwardTo: []string{target.Address.String()}})
 	require.NoError(t, err)
 	waitForCopies(relays)
@@ -219,6 +219,7 @@ func TestRestoredRelayRepeatsALookupThatNoWitnessHasAnswered(t *testing.T) {
 	relays.Stop(1)
 	_, err = relays.API().CreateAccount(t.Context(), mover)
 	require.NoError(t, err)
+	relays.Restart(0)
 	relays.Restart(1)
 	waitWithRetries(relays, "the forward is back", func() bool { return len(getForwardTargets(t, relays, mover)) == 1 })
 }

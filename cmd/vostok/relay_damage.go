@@ -16,7 +16,10 @@ func (c *relayCommands) newAcceptDamageCommand() *cobra.Command {
 		Short: "Give up the damaged data that 'relay status' names, instead of restoring a backup",
 		Long: `Give up the damaged data that 'relay status' names. The relay is then healthy, can be
 backed up and takes sign-ups again. Users get a notice instead of each damaged message.
-On three nodes it refuses while another node may have an intact copy.`,
+On three nodes it refuses while another node may have an intact copy.
+
+With --accept-loss it also gives up the witnesses that a restored relay is waiting for.
+An address that only they have can then be taken by anyone.`,
 		Args: requireArguments(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			accepted, err := relay.AcceptDamage(command.Context(), c.directory, loss.listOptions()...)
@@ -27,6 +30,9 @@ On three nodes it refuses while another node may have an intact copy.`,
 				fmt.Fprintf(w, "Gave up %d damaged messages or parts of messages.\n", accepted.BlobCount)
 				if accepted.Loss != "" {
 					fmt.Fprintln(w, "Accepted the loss:", accepted.Loss)
+				}
+				for _, domain := range accepted.Witnesses {
+					fmt.Fprintln(w, "Gave up the copies on", domain)
 				}
 			})
 		},

@@ -79,7 +79,9 @@ func printImportSummary(w io.Writer, summary relay.ImportSummary) {
 	if summary.DeletedAccounts > 0 {
 		fmt.Fprintf(w, "Deleted accounts that the source no longer has: %d.\n", summary.DeletedAccounts)
 	}
-	if summary.DKIMSelector == "" {
+	if summary.KeepsDKIMKey {
+		fmt.Fprintln(w, "The relay keeps its DKIM key, because it has served accounts with it. Publish the record from 'vostok relay dns', if you have not.")
+	} else if summary.DKIMSelector == "" {
 		fmt.Fprintln(w, "No DKIM key was imported. Name it with --dkim-key, or publish the record from 'vostok relay dns'.")
 	} else {
 		fmt.Fprintf(w, "The relay signs with the imported DKIM key (selector %s), so that DNS record stays.\n", summary.DKIMSelector)

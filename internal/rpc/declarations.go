@@ -403,7 +403,7 @@ var declarations = map[string]declaration{
 		names:   []string{"ctx", "query"},
 	},
 	"Client.WaitUntilServed": {
-		comment: "WaitUntilServed advances the newest change until it is in ChangeStateServed or ctx ends, and passes each status that it reads to onStatus, unless that is nil. The last one is also returned.",
+		comment: "WaitUntilServed advances the newest change until it is in ChangeStateServed or ctx ends, and passes each status that it reads to onStatus, unless that is nil. The last one is also returned. It has ChangeStateSaved and a Problem if all that remains is the order to forward, at a former relay that still fails: that relay may never return.",
 		names:   []string{"ctx", "onStatus"},
 	},
 	"Client.WithdrawInviteLink": {

@@ -43,7 +43,7 @@ func measureMove(w *World, user, target string) (counts map[string]uint64, moveE
 		}
 		before := counter.GetAll()
 		_, moveErr = device.Move(ctx, target, client.MoveOptions{})
-		time.Sleep(2 * time.Second) // The copy of the drain reaches its witness.
+		time.Sleep(2 * time.Second) // The copy of the drain reaches the witnesses.
 		counts = counter.GetAll()
 		for name := range counts {
 			counts[name] -= before[name]
@@ -61,9 +61,9 @@ func TestMoveCostsTheRelaysTheExpectedOperations(t *testing.T) {
 			name, user, step string
 			expected         []uint64
 		}{
-			{name: "one device", user: "alice", expected: []uint64{2, 4, 6, 13, 3, 8}},
-			{name: "two devices", user: "bob", expected: []uint64{2, 5, 6, 16, 10, 11}},
-			{name: "fetched mail", user: "carol", expected: []uint64{2, 5, 7, 13, 3, 9}},
+			{name: "one device", user: "alice", expected: []uint64{2, 4, 6, 18, 3, 10}},
+			{name: "two devices", user: "bob", expected: []uint64{2, 5, 6, 21, 13, 13}},
+			{name: "fetched mail", user: "carol", expected: []uint64{2, 5, 7, 18, 6, 11}},
 			{name: "old relay down", user: "dave", step: "kill old", expected: []uint64{4, 8, 0, 10, 3}}, // The retries of the drain order take transactions too.
 		} {
 			if test.step != "" {

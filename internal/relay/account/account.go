@@ -18,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/slot"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/witness"
 )
 
 const tableAccounts = store.TableAccount // local part -> Account
@@ -125,8 +126,8 @@ type Service struct {
 	stateHooks  []func(*store.Tx, address.Address)
 	loginHooks  []func(*store.Tx, Account)
 	gate        Gate
-	// findCopy is nil without KeepCopies.
-	findCopy func(context.Context, address.Address) []byte
+	// copies is nil without KeepCopies.
+	copies *witness.Copies
 }
 
 // New returns a Service.
@@ -187,6 +188,9 @@ func (s *Service) setPassword(ctx context.Context, account *Account, password st
 // transaction, where a slow hash would delay all other writes.
 func (s *Service) Register(ctx context.Context, owner address.Address, password string) error {
 	account, err := s.buildAccount(ctx, owner, password, drainorder.IsGeneratedPassword(password))
+	if err == nil {
+		err = s.Recover(ctx, owner)
+	}
 	if err != nil {
 		return err
 	}

@@ -73,6 +73,14 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, hash ForeignHash, 
 	})
 }
 
+// GetForeignHash returns the hash of an imported account until its first login, and otherwise the zero value.
+func (a Account) GetForeignHash() ForeignHash {
+	if a.verifier.scheme != schemeCrypt {
+		return ForeignHash{}
+	}
+	return ForeignHash{string(a.verifier.digest)}
+}
+
 // UndoImport removes an account that nobody has used on this relay. Unlike after Delete,
 // a login can create it again.
 func (s *Service) UndoImport(tx *store.Tx, owner address.Address) error {

@@ -92,8 +92,5 @@ func (s *Service) admitCreation(ctx context.Context, owner address.Address, pass
 		s.gate.RecordWrongPassword(ctx)
 		return ErrWrongPassword
 	}
-	if isRestored, err := s.restoreAccount(ctx, owner); isRestored {
-		return err // The sign-up finds the account, and checks the password.
-	}
 	return s.gate.AdmitSignUp(ctx)
 }

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/drainorder"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/witness"
 )
 
 const (
@@ -61,14 +62,22 @@ func (s *Service) logIn(ctx context.Context, owner address.Address, password str
 	if err == nil {
 		err = s.admitLogin(ctx, account.verifier, password)
 	}
+	var lookup witness.Lookup
+	if err == nil {
+		account, found, lookup, err = s.findRecoveredAccount(ctx, owner, found, account)
+	}
 	if err != nil {
 		return Account{}, err
 	}
 	if !found {
+		if !lookup.IsComplete() && !s.IsIssuedAddress(owner) && !s.isIssuedPassword(owner, password) {
+			return Account{}, errUnverifiedName
+		}
 		if err := admit(ctx); err != nil {
 			return Account{}, err
 		}
-		if account, err = s.signUp(ctx, owner, password, isIssuing || !s.isIssuedPassword(owner, password)); errors.Is(err, ErrExists) {
+		account, err = s.signUp(ctx, owner, password, isIssuing || !s.isIssuedPassword(owner, password), lookup)
+		if errors.Is(err, ErrExists) || err == nil && lookup.HasCopies() { // A copy may have restricted the account.
 			return s.Login(ctx, owner, password)
 		}
 		return account, err
@@ -142,7 +151,12 @@ func (s *Service) checkPassword(ctx context.Context, account *Account, password 
 	if err := s.admitLogin(ctx, account.verifier, password); err != nil {
 		return err
 	}
-	if err = s.hasher.checkPassword(ctx, account.verifier, password); errors.Is(err, ErrWrongPassword) {
+	if account.verifier.scheme != schemeIssued {
+		err = s.hasher.checkPassword(ctx, account.verifier, password)
+	} else if !s.isIssuedPassword(account.Address, password) {
+		err = ErrWrongPassword
+	}
+	if errors.Is(err, ErrWrongPassword) {
 		s.gate.RecordWrongPassword(ctx)
 	}
 	if err != nil || !needsRehash {
@@ -164,7 +178,7 @@ func (s *Service) recordLogin(account *Account) {
 	account.LastLogin = now
 }
 
-func (s *Service) signUp(ctx context.Context, owner address.Address, password string, isNew bool) (Account, error) {
+func (s *Service) signUp(ctx context.Context, owner address.Address, password string, isNew bool, lookup witness.Lookup) (Account, error) {
 	unlock, err := s.clients.lock(ctx, !drainorder.IsGeneratedPassword(password))
 	if err != nil {
 		return Account{}, err
@@ -181,6 +195,9 @@ func (s *Service) signUp(ctx context.Context, owner address.Address, password st
 			return fmt.Errorf("this relay accepts no new accounts until its operator has checked its storage; %w", ErrLimited)
 		}
 		err := s.insertAccount(tx, account)
+		if err == nil {
+			err = lookup.Apply(tx)
+		}
 		if err == nil && isNew {
 			err = s.gate.CountSignUp(tx)
 		}

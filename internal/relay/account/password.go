@@ -40,6 +40,8 @@ const (
 	schemeArgon2id
 	// schemeCrypt has an imported SHA-512 crypt string as its digest.
 	schemeCrypt
+	// schemeIssued has no hash. It stands for any password that the relay has issued for the address.
+	schemeIssued
 )
 
 // verifier is a salted password hash.

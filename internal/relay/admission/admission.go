@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/witness"
 )
 
 // uploadSlots is the total of the budget for uploads that are being decoded and
@@ -68,6 +69,9 @@ type Gate struct {
 	connections    connectionTable
 
 	peerLookups, ownLookups lookupShare
+
+	// copies is nil without KeepCopies.
+	copies *witness.Copies
 
 	refusedConnections, refusedLogins, refusedSignUps atomic.Uint64
 	// overloadedAt is when the limit on connections last affected a client, or nil.

@@ -107,10 +107,7 @@ func (g *Gate) SetSignUpMode(ctx context.Context, mode SignUpMode) error {
 	if modeIndex < 0 {
 		return fmt.Errorf("sign-up mode is %q, expected one of %q", mode, signUpModes)
 	}
-	return g.store.Update(ctx, func(tx *store.Tx) error {
-		tx.SetUint(store.NewKey(tableSignUpMode), uint64(modeIndex))
-		return nil
-	})
+	return g.store.Update(ctx, func(tx *store.Tx) error { return g.saveSignUpMode(tx, uint64(modeIndex)) })
 }
 
 func (g *Gate) checkCapacity(ctx context.Context) (needsInvitation bool, err error) {
@@ -189,7 +186,7 @@ func (g *Gate) CreateInvitation(ctx context.Context, invitation Invitation) (tok
 			return true, err
 		})
 		putInvitation(tx, buildInvitationKey(token), invitation)
-		return err
+		return errors.Join(err, g.putInvitationsCopy(tx))
 	})
 }
 
@@ -201,7 +198,7 @@ func (g *Gate) RevokeInvitation(ctx context.Context, token string) error {
 			return errors.New("the invitation is unknown or used up")
 		}
 		tx.Delete(buildInvitationKey(token))
-		return err
+		return errors.Join(err, g.putInvitationsCopy(tx))
 	})
 }
 
@@ -222,6 +219,6 @@ func (g *Gate) useInvitation(ctx context.Context) error {
 		}
 		invitation.RemainingUses--
 		putInvitation(tx, key, invitation)
-		return nil
+		return g.putInvitationsCopy(tx)
 	})
 }

@@ -21,6 +21,7 @@ import (
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/witness"
 	"example.org/vostok/internal/timing"
 )
 
@@ -73,10 +74,8 @@ type Service struct {
 	countCache   countCache
 	wakeLossScan chan struct{}
 	// These are nil without KeepCopies.
-	copies          account.Copies
-	wallClock       *clock.Clock
-	lostAccounts    chan address.Address
-	hasLostAccounts chan struct{}
+	copies    *witness.Copies
+	wallClock *clock.Clock
 
 	// The remaining fields belong to the transaction that is running.
 	routes       *keytable.Cache[route] // by local part
@@ -116,12 +115,18 @@ func (s *Service) Run(ctx context.Context) error {
 	return s.timers.Run(ctx)
 }
 
+// startPeriod makes the drain of current last for the whole duration from now.
+func (s *Service) startPeriod(tx *store.Tx, current *state) {
+	current.startedAt = s.options.Clock.Now()
+	current.endsAt = current.startedAt.Add(s.options.Duration)
+	s.timers.Add(tx, current.endsAt, []byte(current.owner))
+}
+
 // setForwarding leaves the backlog to the caller.
 func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []address.Address) error {
 	if !current.isActive() {
-		current.startedAt, current.forwardedUID = s.options.Clock.Now(), 0
-		current.endsAt = current.startedAt.Add(s.options.Duration)
-		s.timers.Add(tx, current.endsAt, []byte(current.owner))
+		current.forwardedUID = 0
+		s.startPeriod(tx, current)
 		if err := s.options.Mailboxes.SetDraining(tx, current.owner, true); err != nil {
 			return err
 		}
@@ -228,6 +233,9 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 			if !now.Before(current.endsAt) {
 				s.timers.Add(tx, end, reference)
 			}
+			return nil
+		} else if s.copies.HasUnreadSettings() { // The store may have lost the drain's stop.
+			s.timers.Add(tx, now.Add(unreadCopyDelay), reference)
 			return nil
 		}
 		for _, entry := range current.targets {

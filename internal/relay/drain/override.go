@@ -93,11 +93,7 @@ func (s *Service) Restrict(tx *store.Tx, owner address.Address, restriction acco
 			return err
 		}
 	}
-	if s.copies != nil {
-		value := store.NewEncoder(copyVersion).PutUint(uint64(restriction)).Bytes()
-		tx.OnCommit(func() { s.copies.Put(formatRestrictionName(owner), value) })
-	}
-	return s.options.Accounts.Restrict(tx, owner, restriction)
+	return errors.Join(s.putRestrictionCopy(tx, owner, restriction), s.options.Accounts.Restrict(tx, owner, restriction))
 }
 
 // NeedsSignedUpdates implements mailbox.Forwarder. An address with an override

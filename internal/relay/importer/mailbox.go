@@ -95,7 +95,7 @@ func (m *mailboxImport) run() error {
 		m.cursor, m.summary.NewAccounts = cursor{lastRun: m.lastRun}, 1
 	}
 	m.summary.Accounts, m.cursor.directory = 1, m.Directory
-	m.planAccount()
+	m.planAccount(holder.GetForeignHash())
 	if source, err := maildir.Read(m.directory); err != nil {
 		m.recordProblem("its mail is missing: %v", err)
 	} else if err := m.copyMail(source); err != nil {
@@ -104,14 +104,17 @@ func (m *mailboxImport) run() error {
 	return m.commit()
 }
 
-// planAccount keeps even an address without a usable password from strangers.
-func (m *mailboxImport) planAccount() {
+// planAccount keeps even an address without a usable password from strangers. storedHash is that of an
+// earlier import, which stays once the relay has run.
+func (m *mailboxImport) planAccount(storedHash account.ForeignHash) {
 	var hash account.ForeignHash
 	login, err := maildir.ReadLogin(m.directory)
 	if err == nil {
 		hash, err = account.ParseForeignHash(login.PasswordHash)
 	}
-	if err != nil {
+	if storedHash != (account.ForeignHash{}) && !m.isUnused() {
+		hash = storedHash
+	} else if err != nil {
 		m.recordProblem("nobody can log in: %v", err)
 	}
 	now := m.Clock.Now()

@@ -25,17 +25,9 @@ func newDeliveredResult() envelope.Result {
 	return envelope.Result{Status: envelope.Delivered, Code: 250, Reason: "2.0.0 delivered"}
 }
 
-// OnPossiblyLostAccount has report called, while IsRecovering is true, with each new account and with each
-// unknown address whose mail is deferred. report must not block. Call it before the first transaction.
-func (s *Service) OnPossiblyLostAccount(report func(address.Address)) {
-	s.reportLostAccount = report
-	s.accounts.OnCreate(func(tx *store.Tx, created *account.Account) error {
-		if owner := created.Address; s.IsRecovering() {
-			tx.OnCommit(func() { report(owner) })
-		}
-		return nil
-	})
-}
+// OnPossiblyLostAccount has report called with each unknown address whose mail is deferred. report must not
+// block. Call it before the first transaction.
+func (s *Service) OnPossiblyLostAccount(report func(address.Address)) { s.reportLostAccount = report }
 
 // checkAccount defers mail for an unknown address that the relay may have lost, and
 // that the next login creates again. That holds for chat after a restore, and always
@@ -53,7 +45,7 @@ func (s *Service) checkAccount(reader store.Reader, recipient address.Address, i
 	}
 	current, err := s.getIncarnation(reader)
 	if !found && (isSlice || s.isRecovering(current) || s.accounts.IsIssuedAddress(recipient)) && s.accounts.CheckNewAddress(recipient) == nil {
-		if s.reportLostAccount != nil && s.isRecovering(current) {
+		if s.reportLostAccount != nil && !current.recoveredAt.IsZero() {
 			s.reportLostAccount(recipient)
 		}
 		return holder, envelope.NewResult(450, "4.1.1 no such mailbox until its next login"), err

@@ -25,6 +25,8 @@ const (
 	minUIDSkip    = 1 << 16
 	uidSkipFactor = 512
 	maxLostTime   = 3650 * day
+	// A crash is frequent, and nearly never a rollback. Its skip is 2,200 after 5 minutes, and reaches the maximum after 18 hours.
+	minCrashUIDSkip, crashUIDSkipFactor, maxCrashUIDSkip = 1 << 10, 128, 1 << 15
 	// uidValidityCount keeps UIDVALIDITY within a signed 32-bit integer, which some
 	// clients store it in.
 	uidValidityCount = 1<<31 - 1
@@ -128,10 +130,23 @@ func MigrateOrigin(tx *store.Tx, _ []byte) (next []byte, _ error) {
 // ContinueAbove is BeginIncarnationAfter, unless an incarnation has already skipped far enough beyond lostSkip.
 func ContinueAbove(tx *store.Tx, lostSkip uint64) error {
 	current, err := loadIncarnation(tx)
-	if err == nil && current.uidSkip < lostSkip+minUIDSkip {
+	if err == nil && (current.uidSkip < lostSkip+minUIDSkip || current.recoveredAt.IsZero()) {
 		_, err = BeginIncarnationAfter(tx, lostSkip)
 	}
 	return err
+}
+
+// SkipUIDsAfterCrash prepares a store that may be a snapshot of a running relay. The skip covers the
+// time since the last saved reading of the clock. No Service may be using the store.
+func SkipUIDsAfterCrash(tx *store.Tx) error {
+	current, incarnationErr := loadIncarnation(tx)
+	last, uptimeErr := uptime.Load(tx)
+	isEmpty, err := account.IsTableEmpty(tx) // A trial start must not renumber the mail of a later import.
+	if err := errors.Join(incarnationErr, uptimeErr, err); err != nil || isEmpty || last.SavedAt.IsZero() {
+		return err
+	}
+	skip := uint64(crashUIDSkipFactor * math.Sqrt(time.Since(last.SavedAt).Abs().Seconds()))
+	return RaiseUIDSkip(tx, current.uidSkip+min(max(skip, minCrashUIDSkip), maxCrashUIDSkip))
 }
 
 // RaiseUIDSkip makes every mailbox continue as if the incarnations had skipped at least uidSkip UIDs.
@@ -203,9 +218,13 @@ func (s *Service) GetUIDSkip() uint64 { return s.incarnation.Load().uidSkip }
 
 func (e *incarnation) formatID() string { return strconv.FormatUint(e.id, 16) }
 
-// IsRecovering reports whether the relay may have lost accounts recently. Load must have returned.
-func (s *Service) IsRecovering() bool { return s.isRecovering(*s.incarnation.Load()) }
+// HasLostCommits reports whether the store has had more than one incarnation.
+func HasLostCommits(reader store.Reader) (bool, error) {
+	current, err := loadIncarnation(reader)
+	return !current.recoveredAt.IsZero(), err
+}
 
+// isRecovering reports whether the relay may have lost accounts recently.
 func (s *Service) isRecovering(current incarnation) bool {
 	return !current.recoveredAt.IsZero() && s.expiryClock.Now().Sub(current.recoveredAt) < recoveryPeriod
 }

@@ -48,31 +48,35 @@ func (q *Queue) SetBlocked(ctx context.Context, domain string, isBlocked bool) e
 		return errors.New("a relay cannot block its own domain")
 	}
 	err := q.options.Store.Update(ctx, func(tx *store.Tx) error {
-		if key := store.NewKey(tableBlocked).AppendString(domain); isBlocked {
-			tx.Set(key, []byte{rowVersion})
-		} else {
-			tx.Delete(key)
-		}
-		tx.OnCommit(func() {
-			now := q.options.ExpiryClock.Now()
-			q.mutex.Lock()
-			defer q.mutex.Unlock()
-			if delete(q.blocked, domain); isBlocked {
-				q.blocked[domain] = true
-			}
-			for _, d := range q.destinations {
-				if d.domain == domain || strings.HasSuffix(d.domain, "."+domain) {
-					d.pingAt = now // The next attempt starts or ends the outage.
-					q.resumeStreams(d, now)
-				}
-			}
-		})
-		return nil
+		q.saveBlock(tx, domain, isBlocked)
+		return q.putBlocksCopy(tx)
 	})
 	if err == nil && isBlocked {
 		_, err = q.purgeRetries(ctx, q.IsBlocked, envelope.NewResult(550, "5.7.1 "+reasonBlocked))
 	}
 	return err
+}
+
+func (q *Queue) saveBlock(tx *store.Tx, domain string, isBlocked bool) {
+	if key := store.NewKey(tableBlocked).AppendString(domain); isBlocked {
+		tx.Set(key, []byte{rowVersion})
+	} else {
+		tx.Delete(key)
+	}
+	tx.OnCommit(func() {
+		now := q.options.ExpiryClock.Now()
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		if delete(q.blocked, domain); isBlocked {
+			q.blocked[domain] = true
+		}
+		for _, d := range q.destinations {
+			if d.domain == domain || strings.HasSuffix(d.domain, "."+domain) {
+				d.pingAt = now // The next attempt starts or ends the outage.
+				q.resumeStreams(d, now)
+			}
+		}
+	})
 }
 
 // resumeStreams ends the backoff of d. The caller holds q.mutex.

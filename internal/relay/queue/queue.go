@@ -17,6 +17,7 @@ import (
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/witness"
 	"example.org/vostok/internal/stack"
 )
 
@@ -108,6 +109,8 @@ type Queue struct {
 	// storeEpoch is the epoch in which the queue was created.
 	storeEpoch api.Epoch
 	watchers   watchers
+	// copies is nil without KeepCopies.
+	copies *witness.Copies
 	// handlerDepth counts the running result handlers, which a checkpoint may be waiting
 	// for. Only transactions use it.
 	handlerDepth int

@@ -21,6 +21,7 @@ import (
 	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/relay/witness"
 )
 
 const (
@@ -72,6 +73,8 @@ type Service struct {
 	senderKey    atomic.Pointer[senderKey]
 	inboxChanged chan struct{}
 	answers      *ratelimit.Limiter[address.Address]
+	// copies is nil without KeepCopies.
+	copies *witness.Copies
 }
 
 // New returns the service. Call it before the first transaction.
@@ -110,7 +113,7 @@ func (s *Service) Run(ctx context.Context) error {
 	ctx = store.WithOwner(ctx, "task:postmaster")
 	var reader sync.WaitGroup
 	defer reader.Wait()
-	reader.Go(func() { s.readInbox(ctx) })
+	reader.Go(func() { s.copies.WaitForScan(ctx); s.readInbox(ctx) }) // A lost subscription must precede its relay lists.
 	if err := s.resumeNotice(ctx); err != nil && ctx.Err() == nil {
 		s.options.Logger.Warn("the reminders and the end of the shutdown may wait until the next start", "error", err)
 	}
@@ -225,20 +228,25 @@ func (s *Service) SetNotice(ctx context.Context, next *api.ShutdownNotice) error
 		if err != nil {
 			return err
 		}
-		announcedAt := s.options.Clock.Now().UTC().Truncate(time.Second)
-		isSame := isSameNotice(state.Notice, next)
-		if !isSame || next != nil && next.Message != state.Notice.Message {
-			s.startMailing(tx, next, false)
-		}
-		if isSame && next != nil && !state.Notice.AnnouncedAt.IsZero() {
-			announcedAt = state.Notice.AnnouncedAt
-		}
 		if next != nil {
-			next.AnnouncedAt, err = announcedAt, s.saveExpiryDate(tx, next.Date)
+			next.AnnouncedAt = s.options.Clock.Now().UTC().Truncate(time.Second)
+			if isSameNotice(state.Notice, next) && !state.Notice.AnnouncedAt.IsZero() {
+				next.AnnouncedAt = state.Notice.AnnouncedAt
+			}
 		}
-		saveDetails(tx, next)
-		return err
+		return errors.Join(s.replaceNotice(tx, state.Notice, next), s.putNoticeCopy(tx, next))
 	})
+}
+
+// replaceNotice stores next, and starts the mailing if it tells users anything other than previous. Either may be nil.
+func (s *Service) replaceNotice(tx *store.Tx, previous, next *api.ShutdownNotice) error {
+	if !isSameNotice(previous, next) || next != nil && next.Message != previous.Message {
+		s.startMailing(tx, next, false)
+	}
+	if saveDetails(tx, next); next == nil {
+		return nil
+	}
+	return s.saveExpiryDate(tx, next.Date)
 }
 
 func isSameNotice(first, second *api.ShutdownNotice) bool {

@@ -179,8 +179,9 @@ func (s *Service) addSubscriber(tx *store.Tx, owner address.Address, certificate
 	if candidates.removeCertificate(tx, owner); subscribers.hasKey(tx, owner, certificate) {
 		return false, s.followSubscriber(tx, certificate)
 	}
-	subscribers.removeCertificate(tx, owner)
-	subscribers.saveCertificate(tx, owner, certificate)
+	if err := errors.Join(s.putSenderKeyCopy(tx), s.saveSubscriber(tx, owner, certificate)); err != nil {
+		return false, err
+	}
 	if listed := certificate.RelayList().Addresses; len(listed) > 0 && !slices.Contains(listed, owner) {
 		return true, s.options.Drains.FollowRelayList(tx, owner, listed)
 	}
@@ -212,7 +213,9 @@ func (s *Service) applyCertificate(tx *store.Tx, owner address.Address, certific
 	if err != nil || !isChanged {
 		return nil //nolint:nilerr // The certificate is of another key.
 	}
-	subscribers.saveCertificate(tx, owner, merged)
+	if err := s.saveSubscriber(tx, owner, merged); err != nil {
+		return err
+	}
 	if list := merged.RelayList(); list.Version > stored.RelayList().Version && len(list.Addresses) > 0 && !merged.HasRevocation() {
 		return s.options.Drains.FollowRelayList(tx, owner, list.Addresses)
 	}

@@ -77,6 +77,9 @@ func (s *Service) ensureSenderKey(ctx context.Context) (key *senderKey, err erro
 
 // createSenderKey returns the stored key if another call was first.
 func (s *Service) createSenderKey(ctx context.Context) (*senderKey, error) {
+	if s.copies.HasUnreadSettings() {
+		return nil, errUnreadKey
+	}
 	var key *senderKey
 	err := s.options.Store.Update(ctx, func(tx *store.Tx) (err error) {
 		if key, err = s.getSenderKey(tx); err != nil || key != nil {
@@ -92,7 +95,7 @@ func (s *Service) createSenderKey(ctx context.Context) (*senderKey, error) {
 			return err
 		}
 		tx.Set(store.NewKey(tableSenderKey), store.NewEncoder(1).PutString(string(key.identity.Marshal())).PutString(string(key.certificate.Bytes())).Bytes())
-		return nil
+		return s.putSenderKeyCopy(tx)
 	})
 	if err != nil {
 		return nil, err

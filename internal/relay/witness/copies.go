@@ -3,201 +3,209 @@ package witness
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
 	"sync"
-	"time"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/relay/store"
 )
 
-const (
-	// maxPendingCopies bounds the memory while no witness answers. Further copies are dropped.
-	maxPendingCopies = 1 << 16
-	// maxCopiesPerExchange keeps a burst within the record limits of a witness.
-	maxCopiesPerExchange = 512
-)
-
-var (
-	copyBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
-	// recoveryBackoff is slower, since each attempt reads the copies of all addresses.
-	recoveryBackoff = clock.Backoff{Initial: time.Minute, Max: 6 * time.Hour}
-)
-
-// ErrNoAnswer means that a witness which has not answered may have a copy.
-var ErrNoAnswer = errors.New("a witness has not answered")
-
-// Copies keeps small named values on the witnesses, encrypted, for a store that later loses them. Nothing
-// waits for a write, so a value can be missing or outdated. It is safe for concurrent use.
-type Copies struct {
-	options  Options
-	exchange ExchangeFunc
-	wake     chan struct{}
-
-	mutex        sync.Mutex
-	pending      map[string]pendingCopy
-	lastSequence uint64
-}
-
 // ExchangeFunc runs record operations on other relays.
 type ExchangeFunc func(context.Context, []api.RecordOperation) []api.RecordResult
 
-type pendingCopy struct {
-	value []byte
-	// sequence is the time of Put, which a restore does not set back.
-	sequence uint64
-	// failureCount selects the next witness.
-	failureCount int
+// CopyOptions are the dependencies of Copies.
+type CopyOptions struct {
+	Options
+	// ExpiryClock measures the silence of a witness.
+	ExpiryClock *clock.Clock
+	Exchange    ExchangeFunc
+	// ListRelays returns every relay that may have been a witness.
+	ListRelays func() []string
+	// ListAccounts returns up to limit of the addresses that follow after, which is empty at first.
+	ListAccounts func(reader store.Reader, after address.Address, limit int) ([]address.Address, error)
 }
 
-// NewCopies returns the copies of the relay that options describe.
-func NewCopies(options Options, exchange ExchangeFunc) *Copies {
-	return &Copies{options: options, exchange: exchange, wake: make(chan struct{}, 1), pending: map[string]pendingCopy{}}
+// Copies keeps small named values on the witnesses, encrypted, and applies them to a store that has lost
+// commits. It is safe for concurrent use. A nil Copies keeps nothing, and finds nothing.
+type Copies struct {
+	options      CopyOptions
+	settings     []setting
+	accountKinds []accountKind
+
+	wakeWriter, wakeRecovery chan struct{}
+	missingAccounts          chan address.Address
+	// searched is closed after the first search for witnesses, and scanned after the first attempt at a scan.
+	searched, scanned chan struct{}
+
+	// adoptedName belongs to the transaction that is running. It names the copy that is being applied.
+	adoptedName string
+
+	mutex sync.Mutex
+	// writtenRevision is the greatest revision up to which every witness has the outbox.
+	writtenRevision uint64
+	// checkedAccounts has the accounts that a login has looked up. It is nil unless the first scan is outstanding.
+	checkedAccounts   map[address.Address]bool
+	hasUnreadSettings bool
+	silentSources     []string
 }
 
-func (c *Copies) newSigner(name string) record.Signer {
-	return record.NewSigner(c.options.deriveKey("copy " + name))
+// setting is a value of the whole relay.
+type setting struct {
+	name  string
+	apply func(tx *store.Tx, value []byte) error
 }
 
-func (c *Copies) listWitnesses(ctx context.Context) ([]string, error) {
-	local, err := readState(ctx, c.options.Store)
-	local.addWitnesses(c.options.KnownRelays)
-	return local.witnesses, err
+// accountKind is a value that each account can have.
+type accountKind struct {
+	name  string
+	apply func(tx *store.Tx, owner address.Address, value []byte) (isApplied bool, _ error)
 }
 
-// Put has Run write value to one witness.
-func (c *Copies) Put(name string, value []byte) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.lastSequence = max(c.lastSequence+1, uint64(c.options.Clock.Now().UnixMicro()))
-	if _, found := c.pending[name]; found || len(c.pending) < maxPendingCopies {
-		c.pending[name] = pendingCopy{value: value, sequence: c.lastSequence}
+// NewCopies returns the copies of one relay. Register the values and call Load before the first transaction.
+func NewCopies(options CopyOptions) *Copies {
+	return &Copies{
+		options: options, wakeWriter: make(chan struct{}, 1), wakeRecovery: make(chan struct{}, 1),
+		missingAccounts: make(chan address.Address, pageSize), searched: make(chan struct{}), scanned: make(chan struct{}),
 	}
+}
+
+// RegisterSetting has apply called with the copy under name, if that is newer than the store.
+func (c *Copies) RegisterSetting(name string, apply func(tx *store.Tx, value []byte) error) {
+	c.settings = append(c.settings, setting{name, apply})
+}
+
+// RegisterAccountValue is RegisterSetting for the copies under FormatName(kind, owner), which are applied in the
+// order of their registration. If apply returns false, it is called once more after the owner's other
+// copies, which may create the account.
+func (c *Copies) RegisterAccountValue(kind string, apply func(tx *store.Tx, owner address.Address, value []byte) (isApplied bool, _ error)) {
+	c.accountKinds = append(c.accountKinds, accountKind{kind, apply})
+}
+
+// FormatName returns the name of one account's value.
+func FormatName(kind string, owner address.Address) string { return kind + " " + owner.Local() }
+
+// Run writes the copies to the witnesses, and reads those that the store has lost, until ctx ends.
+func (c *Copies) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { c.runRecovery(ctx) })
+	tasks.Go(func() { c.lookUpMissingAccounts(ctx) })
+	c.writeOutbox(ctx)
+}
+
+// A revision is the wall clock's time of a Put in microseconds, which a restore does not set back, and
+// the sequence number of the copy's record.
+
+func buildRevisionKey(name string) store.Key {
+	return store.NewKey(tableWitness).AppendString("revision").AppendString(name)
+}
+
+func buildLastRevisionKey() store.Key {
+	return store.NewKey(tableWitness).AppendString("last revision")
+}
+
+// buildBaseRevisionKey has the revision of the names without a row, whose values are older than such rows.
+func buildBaseRevisionKey() store.Key {
+	return store.NewKey(tableWitness).AppendString("base revision")
+}
+
+// replaceRevision also removes the previous value of name from the outbox.
+func replaceRevision(tx *store.Tx, name string, revision uint64) error {
+	previous, previousErr := store.GetUint(tx.BypassCache(), buildRevisionKey(name))
+	last, err := store.GetUint(tx, buildLastRevisionKey())
+	if previous > 0 {
+		err = errors.Join(err, removeFromOutbox(tx, name, previous))
+	}
+	tx.SetUint(buildRevisionKey(name), revision)
+	tx.SetUint(buildLastRevisionKey(), max(last, revision))
+	return errors.Join(previousErr, err)
+}
+
+// Put has Run write value to every witness once tx has committed. Nothing waits for that.
+func (c *Copies) Put(tx *store.Tx, name string, value []byte) error {
+	if c == nil || name == c.adoptedName {
+		return nil
+	}
+	last, err := store.GetUint(tx, buildLastRevisionKey())
+	revision := max(last+1, uint64(c.options.Clock.Now().UnixMicro()))
+	if err := errors.Join(err, replaceRevision(tx, name, revision)); err != nil {
+		return err
+	}
+	if len(value) > record.MaxPlaintextSize {
+		c.options.Logger.Warn("a value is too large for the witnesses, so a restore can lose it", "bytes", len(value), "limit", record.MaxPlaintextSize)
+		return nil
+	}
+	addToOutbox(tx, namedCopy{name, value, revision})
+	tx.OnCommit(func() { signalWake(c.wakeWriter) })
+	return nil
+}
+
+func signalWake(wake chan<- struct{}) {
 	select {
-	case c.wake <- struct{}{}:
+	case wake <- struct{}{}:
 	default:
 	}
 }
 
-// CountPending returns the number of values that no witness has yet.
-func (c *Copies) CountPending() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return len(c.pending)
+// namedCopy is one version of a value. Its revision is 0 if there is none.
+type namedCopy struct {
+	name     string
+	value    []byte
+	revision uint64
 }
 
-// Run writes the values until ctx ends.
-func (c *Copies) Run(ctx context.Context) {
-	for failureCount := 0; ctx.Err() == nil; {
-		switch {
-		case c.CountPending() == 0:
-			select {
-			case <-c.wake:
-			case <-ctx.Done():
-			}
-		case c.writePending(ctx):
-			failureCount = 0
-		default:
-			_ = c.options.Clock.Sleep(ctx, copyBackoff.Delay(failureCount)) // The loop condition checks ctx.
-			failureCount++
-		}
-	}
+func (o Options) newCopySigner(name string) record.Signer {
+	return record.NewSigner(o.deriveKey("copy " + name))
 }
 
-// writePending reports whether a witness has accepted any value.
-func (c *Copies) writePending(ctx context.Context) (hasProgress bool) {
-	witnesses, err := c.listWitnesses(ctx)
-	if err != nil || len(witnesses) == 0 {
-		return false
-	}
-	c.mutex.Lock()
-	taken := map[string]pendingCopy{}
-	for name, entry := range c.pending {
-		if taken[name] = entry; len(taken) == maxCopiesPerExchange {
-			break
-		}
-	}
-	c.mutex.Unlock()
-	names := slices.Sorted(maps.Keys(taken))
-	operations := make([]api.RecordOperation, len(names))
-	for index, name := range names {
-		entry, signer := taken[name], c.newSigner(name)
-		sealed, _ := signer.Seal(c.options.deriveKey("encryption"), entry.sequence, entry.value) // It fails only above the size of a record.
-		operations[index] = api.RecordOperation{Relay: witnesses[(int(signer.Key()[0])+entry.failureCount)%len(witnesses)], Key: signer.Key(), Write: &sealed}
-	}
-	results := c.exchange(ctx, operations)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for index, name := range names {
-		isWritten := results[index].Error == nil || results[index].Error.Code == api.CodeConflict
-		switch entry := c.pending[name]; {
-		case entry.sequence != taken[name].sequence:
-		case isWritten:
-			delete(c.pending, name)
-		default:
-			entry.failureCount++
-			c.pending[name] = entry
-		}
-		hasProgress = hasProgress || isWritten
-	}
-	return hasProgress
+// hasAnswered reports whether result shows what a witness has. A relay without a record store has nothing.
+func hasAnswered(result api.RecordResult) bool {
+	return result.Error == nil || result.Error.Code == api.CodeForbidden
 }
 
-// Get returns the newest value of each name, or nil. With ErrNoAnswer it still returns what the other witnesses have.
-func (c *Copies) Get(ctx context.Context, names ...string) ([][]byte, error) {
-	values, sequences := make([][]byte, len(names)), make([]uint64, len(names))
-	c.mutex.Lock()
-	for index, name := range names {
-		values[index], sequences[index] = c.pending[name].value, c.pending[name].sequence
-	}
-	c.mutex.Unlock()
-	witnesses, err := c.listWitnesses(ctx)
+// readCopies returns the newest copy of each name that any of witnesses has, and those that have not answered for every name.
+func (c *Copies) readCopies(ctx context.Context, witnesses, names []string) (copies []namedCopy, silent []string) {
 	var operations []api.RecordOperation
 	for _, name := range names {
-		key := c.newSigner(name).Key()
+		copies = append(copies, namedCopy{name: name})
+		key := c.options.newCopySigner(name).Key()
 		for _, domain := range witnesses {
 			operations = append(operations, api.RecordOperation{Relay: domain, Key: key})
 		}
 	}
-	for index, result := range c.exchange(ctx, operations) {
-		if nameIndex := index / len(witnesses); result.Error != nil && result.Error.Code != api.CodeForbidden {
-			err = ErrNoAnswer
-		} else if result.Record != nil && result.Record.Sequence > sequences[nameIndex] {
+	for index, result := range c.options.Exchange(ctx, operations) {
+		if newest := &copies[index/len(witnesses)]; !hasAnswered(result) {
+			silent = appendMissing(silent, operations[index].Relay)
+		} else if result.Record != nil && result.Record.Sequence > newest.revision {
 			if value, err := result.Record.Open(operations[index].Key, c.options.deriveKey("encryption")); err == nil {
-				values[nameIndex], sequences[nameIndex] = value, result.Record.Sequence
+				newest.value, newest.revision = value, result.Record.Sequence
 			}
 		}
 	}
-	return values, err
+	return copies, silent
 }
 
-func buildOutdatedKey() store.Key { return store.NewKey(tableWitness).AppendString("outdated") }
+// isNewer reports whether candidate is newer than the store's value. baseRevision is that of a name without a row.
+func isNewer(reader store.Reader, candidate namedCopy, baseRevision uint64) (bool, error) {
+	if candidate.revision <= baseRevision {
+		return false, nil
+	}
+	stored, err := store.GetUint(reader, buildRevisionKey(candidate.name))
+	return candidate.revision > stored, err
+}
 
-// markOutdated makes Recover read the copies.
-func markOutdated(tx *store.Tx) { tx.SetUint(buildOutdatedKey(), 1) }
-
-// Recover calls apply if the store has lost commits since the last success. It repeats that
-// with a backoff while apply fails, for at most renewalInterval, after which a silent witness is replaced.
-func (c *Copies) Recover(ctx context.Context, apply func(context.Context) error) error {
-	key, deadline := buildOutdatedKey(), c.options.Clock.Now().Add(renewalInterval)
-	var isOutdated bool
-	err := c.options.Store.View(ctx, func(reader store.Reader) (err error) {
-		_, isOutdated, err = reader.Get(key)
-		return err
-	})
-	if err != nil || !isOutdated {
+// adoptCopy calls apply if candidate is newer than the store's value. The value keeps its revision, so
+// an outdated copy never replaces a newer one on a witness that has not answered.
+func (c *Copies) adoptCopy(tx *store.Tx, candidate namedCopy, baseRevision uint64, apply func() (isApplied bool, _ error)) error {
+	if isLost, err := isNewer(tx, candidate, baseRevision); err != nil || !isLost {
 		return err
 	}
-	for failureCount := 0; apply(ctx) != nil && c.options.Clock.Now().Before(deadline); failureCount++ {
-		if err := c.options.Clock.Sleep(ctx, recoveryBackoff.Delay(failureCount)); err != nil {
-			return err
-		}
+	c.adoptedName = candidate.name
+	defer func() { c.adoptedName = "" }()
+	if isApplied, err := apply(); err != nil || !isApplied {
+		return err
 	}
-	return c.options.Store.Update(ctx, func(tx *store.Tx) error {
-		tx.Delete(key)
-		return ctx.Err()
-	})
+	return replaceRevision(tx, candidate.name, candidate.revision)
 }

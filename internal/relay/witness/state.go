@@ -2,6 +2,7 @@ package witness
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"example.org/vostok/internal/relay/store"
@@ -63,7 +64,6 @@ func (s *state) addWitnesses(candidates []string) {
 
 // MarkTakeover records that the operator has chosen this store to replace every other copy, as by a restore.
 func MarkTakeover(tx *store.Tx) error {
-	markOutdated(tx)
 	current, err := loadState(tx)
 	if current.isTakingOver = true; err == nil {
 		current.save(tx)
@@ -71,11 +71,14 @@ func MarkTakeover(tx *store.Tx) error {
 	return err
 }
 
-// CopyState makes the store of tx continue the generations of source.
+// CopyState makes the store of tx continue the generations and the revisions of source.
 func CopyState(source store.Reader, tx *store.Tx) error {
-	current, err := loadState(source)
-	if err == nil {
+	current, stateErr := loadState(source)
+	lastRevision, err := store.GetUint(source, buildLastRevisionKey())
+	if err = errors.Join(stateErr, err); err == nil {
 		current.save(tx)
+		tx.SetUint(buildLastRevisionKey(), lastRevision)
+		tx.SetUint(buildBaseRevisionKey(), lastRevision)
 	}
 	return err
 }

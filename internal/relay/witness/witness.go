@@ -44,6 +44,8 @@ type Options struct {
 	IsCluster bool
 	// IsMinimal is true for a relay that `vostok relay minimize` has written.
 	IsMinimal bool
+	// UIDSkip is the skip with which the relay serves.
+	UIDSkip uint64
 	// CheckTimeout is the real time for which Check waits for a witness.
 	CheckTimeout time.Duration
 	Clock        *clock.Clock
@@ -56,9 +58,12 @@ type statement struct {
 	isCluster  bool
 	uidSkip    uint64
 	isMinimal  bool
+	// witnesses has every relay on which the store has copies, or looks for them.
+	witnesses []string
 }
 
-const statementVersion = 1
+// A statement of version 1 ends before the witnesses.
+const statementVersion, unlistedStatementVersion = 2, 1
 
 func (o Options) deriveKey(purpose string) [32]byte {
 	mac := hmac.New(sha256.New, o.Secret)
@@ -72,7 +77,11 @@ func (o Options) newSigner() record.Signer { return record.NewSigner(o.deriveKey
 func (o Options) GetRecordKey() record.Key { return o.newSigner().Key() }
 
 func (o Options) sealStatement(s statement) (record.Record, error) {
-	return o.newSigner().Seal(o.deriveKey("encryption"), s.generation, store.NewEncoder(statementVersion).PutBool(s.isCluster).PutUint(s.uidSkip).PutBool(s.isMinimal).Bytes())
+	fields := store.NewEncoder(statementVersion).PutBool(s.isCluster).PutUint(s.uidSkip).PutBool(s.isMinimal).PutUint(uint64(len(s.witnesses)))
+	for _, domain := range s.witnesses {
+		fields.PutString(domain)
+	}
+	return o.newSigner().Seal(o.deriveKey("encryption"), s.generation, fields.Bytes())
 }
 
 // openStatement returns generation 0 for nil, and for a record that this relay has not signed.
@@ -81,9 +90,18 @@ func (o Options) openStatement(sealed *record.Record) statement {
 		return statement{}
 	}
 	content, err := sealed.Open(o.GetRecordKey(), o.deriveKey("encryption"))
-	fields := store.NewDecoder(content, statementVersion)
-	opened := statement{sealed.Sequence, fields.ReadBool(), fields.ReadUint(), fields.ReadBool()}
-	if err != nil || fields.Finish() != nil {
+	if err != nil {
+		return statement{}
+	}
+	version := store.SelectVersion(content, unlistedStatementVersion, statementVersion)
+	fields := store.NewDecoder(content, version)
+	opened := statement{generation: sealed.Sequence, isCluster: fields.ReadBool(), uidSkip: fields.ReadUint(), isMinimal: fields.ReadBool()}
+	if version == statementVersion {
+		for range fields.ReadCount() {
+			opened.witnesses = append(opened.witnesses, fields.ReadString())
+		}
+	}
+	if fields.Finish() != nil {
 		return statement{}
 	}
 	return opened
@@ -95,19 +113,25 @@ func (o Options) isSupersededBy(local state, remote statement) bool {
 }
 
 // OutdatedError means that a later copy of the store has served.
-type OutdatedError struct{ newest statement }
+type OutdatedError struct {
+	// newest has the generation 0 if the later copy had that of the store.
+	newest statement
+}
 
 func (e *OutdatedError) Error() string {
+	if e.newest.generation == 0 {
+		return "a later copy of this store has served, in the same run"
+	}
 	return fmt.Sprintf("a later copy of this store has served, with generation %d", e.newest.generation)
 }
 
 // IsMinimal reports whether the later copy is a minimal relay.
 func (e *OutdatedError) IsMinimal() bool { return e.newest.isMinimal }
 
-// ContinueAbove adopts the later copy's generation, and calls skipUIDs in the same transaction, with
+// ContinueAbove adopts the later copy's generation and witnesses, and calls recordLoss in the same transaction, with
 // the UID skip that the copy has served with. No service may be using the store. It fails on a
 // former leader that has met the generation of its successor, since that can commit nothing.
-func (e *OutdatedError) ContinueAbove(ctx context.Context, options Options, skipUIDs func(tx *store.Tx, uidSkip uint64) error) error {
+func (e *OutdatedError) ContinueAbove(ctx context.Context, options Options, recordLoss func(tx *store.Tx, uidSkip uint64) error) error {
 	err := options.Store.Update(ctx, func(tx *store.Tx) error {
 		local, err := loadState(tx)
 		if err != nil {
@@ -115,8 +139,13 @@ func (e *OutdatedError) ContinueAbove(ctx context.Context, options Options, skip
 		}
 		local.generation = max(local.generation, e.newest.generation)
 		local.save(tx)
-		markOutdated(tx)
-		return skipUIDs(tx, e.newest.uidSkip)
+		if err := recordLoss(tx, e.newest.uidSkip); err != nil || e.newest.generation == 0 {
+			return err
+		}
+		return modifyLoss(tx, func(l *loss) {
+			l.addSources(e.newest.witnesses...)
+			l.needsSearch = len(e.newest.witnesses) == 0
+		})
 	})
 	if err == nil {
 		options.Logger.Warn("a later copy of this store has served; continuing as after a restore", "newest_generation", e.newest.generation)
@@ -124,11 +153,23 @@ func (e *OutdatedError) ContinueAbove(ctx context.Context, options Options, skip
 	return err
 }
 
+// GetRecordFunc returns nil if the relay at domain has no record under key.
+type GetRecordFunc func(ctx context.Context, domain string, key record.Key) (*record.Record, error)
+
 // Check asks the witnesses through getRecord, and returns ErrSuperseded or an OutdatedError if the store
 // is an old copy. It waits only for the first witness that is not behind the store, so a silent one
-// delays no start. [Publisher.Run] hears the others.
-func Check(ctx context.Context, options Options, getRecord func(ctx context.Context, domain string, key record.Key) (*record.Record, error)) error {
-	local, err := readState(ctx, options.Store)
+// delays no start. [Publisher.Run] and [Copies.CheckPositions] hear the others.
+func Check(ctx context.Context, options Options, getRecord GetRecordFunc) error {
+	var local state
+	var lost loss
+	var end api.Position
+	err := options.Store.View(ctx, func(reader store.Reader) error {
+		var errs [3]error
+		local, errs[0] = loadState(reader)
+		lost, errs[1] = loadLoss(reader)
+		end, errs[2] = store.ReadPosition(reader)
+		return errors.Join(errs[:]...)
+	})
 	if local.addWitnesses(options.KnownRelays); err != nil || len(local.witnesses) == 0 {
 		return err
 	}
@@ -144,12 +185,18 @@ func Check(ctx context.Context, options Options, getRecord func(ctx context.Cont
 	for _, domain := range local.witnesses {
 		requests.Go(func() {
 			sealed, err := getRecord(ctx, domain, options.GetRecordKey())
+			if err == nil && sealed != nil && sealed.Sequence == local.generation && end.Epoch != lost.epoch {
+				err = options.checkLastPosition(ctx, getRecord, domain, end)
+			}
 			answers <- answer{sealed, err}
 		})
 	}
 	var errs []error
 	for range local.witnesses {
 		next := <-answers
+		if outdated, isOutdated := errors.AsType[*OutdatedError](next.err); isOutdated {
+			return outdated
+		}
 		switch remote := options.openStatement(next.sealed); {
 		case next.err != nil:
 			errs = append(errs, next.err)
@@ -170,8 +217,6 @@ func Check(ctx context.Context, options Options, getRecord func(ctx context.Cont
 // Publisher keeps the record current while the relay serves.
 type Publisher struct {
 	Options
-	// UIDSkip is the skip with which the relay serves.
-	UIDSkip uint64
 	// OverwritesRecords makes Run continue above any other copy's generation without an error.
 	OverwritesRecords bool
 	Exchange          ExchangeFunc
@@ -233,7 +278,11 @@ func (p *Publisher) publish(ctx context.Context, local state, deadline time.Time
 	if len(local.witnesses) == 0 {
 		return nil, 0, nil
 	}
-	sealed, err := p.sealStatement(statement{local.generation, p.IsCluster, p.UIDSkip, p.IsMinimal})
+	lost, err := readLoss(ctx, p.Store)
+	if err != nil {
+		return nil, 0, err
+	}
+	sealed, err := p.sealStatement(statement{local.generation, p.IsCluster, p.UIDSkip, p.IsMinimal, appendMissing(lost.listSources(), local.witnesses...)})
 	if err != nil {
 		return nil, 0, fmt.Errorf("seal generation %d: %w", local.generation, err)
 	}
