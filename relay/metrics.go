@@ -46,7 +46,11 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	send(gauge, "disk_free_bytes", "Free space on the disk of the relay's directory.", status.FreeDiskBytes)
 	send(gauge, "last_backup_timestamp_seconds", "End of the last backup on this node, or 0.", convertToSeconds(status.LastBackupAt))
 	for _, operation := range counter.List() {
-		send(total, operation.Name+"_total", operation.Description, operation.Get())
+		if counter.IsMaximum(operation.Name) {
+			send(gauge, operation.Name, operation.Description, operation.Get())
+		} else {
+			send(total, operation.Name+"_total", operation.Description, operation.Get())
+		}
 	}
 	for _, histogram := range counter.ListHistograms() {
 		count, sum, buckets := histogram.Get()
@@ -85,6 +89,10 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	send(gauge, "store_bytes", "Size of the store on disk.", status.DiskBytes)
 	send(gauge, "compaction_debt_bytes", "Estimated bytes that compactions have yet to rewrite.", status.CompactionDebtBytes)
 	send(gauge, "queue_age_seconds", "How long the oldest queued delivery that is not deferred has waited.", uint64(time.Duration(status.QueueAge)/time.Second))
+	_ = c.server.useServices(func(set *services) error { // A node that has just stopped serving has no such series.
+		send(gauge, "oldest_due_update_seconds", "How long the oldest update that waits for a reachable domain has been due.", uint64(set.holder.GetOldestDueAge()/time.Second))
+		return nil
+	})
 	if status.Shutdown != nil {
 		send(gauge, "shutdown_timestamp_seconds", "The announced date of the shutdown.", uint64(status.Shutdown.Date.Unix()))
 	}

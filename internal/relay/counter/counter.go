@@ -3,6 +3,7 @@
 package counter
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 )
@@ -32,6 +33,27 @@ func New(name, description string) *Counter {
 
 // Add counts count operations.
 func (c *Counter) Add(count int) { c.value.Add(uint64(count)) }
+
+// MaximumPrefix starts the name of a counter that has the greatest value of RaiseTo, instead of a sum.
+const MaximumPrefix = "max_"
+
+// IsMaximum reports whether name has MaximumPrefix.
+func IsMaximum(name string) bool { return strings.HasPrefix(name, MaximumPrefix) }
+
+// Merge combines the values that the counter called name has in two processes.
+func Merge(name string, first, second int64) int64 {
+	if IsMaximum(name) {
+		return max(first, second)
+	}
+	return first + second
+}
+
+// RaiseTo sets the counter to value if that is greater.
+func (c *Counter) RaiseTo(value int) {
+	for current := c.value.Load(); int64(value) > int64(current) && !c.value.CompareAndSwap(current, uint64(value)); {
+		current = c.value.Load()
+	}
+}
 
 // Get returns the count since the process started.
 func (c *Counter) Get() uint64 { return c.value.Load() }

@@ -68,11 +68,8 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) checkBlockingDomains(now time.Time) {
 	domains := s.scheduler.listBlockingDomains()
 	s.options.Queue.Probe(domains...)
-	destinations := s.newDestinationCache()
 	for _, domain := range domains {
-		if destinations.isOpen(domain) {
-			s.scheduler.wakeBlocked(domain, now)
-		}
+		s.scheduler.pullDomain(domain, s.options.Queue, now)
 	}
 }
 
@@ -91,11 +88,21 @@ type task struct {
 	// hasSettled means that the next round waits for nothing. The queue signals no end of an
 	// attempt that has had only local recipients.
 	hasSettled bool
+	// fullDomains get nothing under this lease, because it is not the upload's turn there.
+	fullDomains map[string]bool
 	// unverifiedDomains get nothing under this lease, because a query could not rule out a repeat.
 	unverifiedDomains []string
 	operations        []api.RecordOperation
 	next              wait
 	err               error
+}
+
+// excludeFullDomains returns isOpen without t.fullDomains.
+func (t *task) excludeFullDomains(isOpen isOpenFunc) isOpenFunc {
+	if t.fullDomains == nil {
+		return isOpen
+	}
+	return func(domain string) bool { return !t.fullDomains[domain] && isOpen(domain) }
 }
 
 func (t *task) needsPublication() bool {
@@ -105,7 +112,10 @@ func (t *task) needsPublication() bool {
 // runBatch runs one round for each of entries, step by step for all of them.
 func (s *Service) runBatch(ctx context.Context, entries []*entry) {
 	batchCount.Add(1)
-	tasks := s.loadTasks(ctx, entries)
+	slices.SortStableFunc(entries, func(a, b *entry) int { return a.takenDueAt.Compare(b.takenDueAt) })
+	room := &roomReservation{service: s, destinations: s.newDestinationCache(), domains: map[string]*domainRoom{}}
+	defer room.release()
+	tasks := s.loadTasks(ctx, entries, room)
 	if slices.ContainsFunc(tasks, func(t *task) bool { return t.needsRound && t.upload.needsReport }) {
 		crashpoint.Reach("relay.outbox.before-report")
 	}
@@ -174,15 +184,16 @@ func (s *Service) exchange(ctx context.Context, tasks []*task,
 }
 
 // loadTasks releases the entries that it returns no task for.
-func (s *Service) loadTasks(ctx context.Context, entries []*entry) (tasks []*task) {
-	now, destinations := s.clock.Now(), s.newDestinationCache()
+func (s *Service) loadTasks(ctx context.Context, entries []*entry, room *roomReservation) (tasks []*task) {
+	now, destinations := s.clock.Now(), room.destinations
 	incarnation := crc64.Checksum([]byte(s.options.GetIncarnation()), crc64.MakeTable(crc64.ECMA))
 	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		for recipientCount := 0; len(entries) > 0 && recipientCount < maxBatchRecipients; entries = entries[1:] {
 			t := &task{entry: entries[0], round: round{
 				memory: &entries[0].memory, timers: s.timers, isOpen: destinations.isOpen, hasLongOutage: destinations.hasLongOutage, incarnation: incarnation,
 			}}
-			if t.err = s.loadTask(reader, t, now); t.err != nil || t.upload == nil {
+			room.takePulledRoom(t.entry)
+			if t.err = s.loadTask(reader, t, room, now); t.err != nil || t.upload == nil {
 				s.finishTask(ctx, t)
 				continue
 			}
@@ -191,7 +202,7 @@ func (s *Service) loadTasks(ctx context.Context, entries []*entry) (tasks []*tas
 		return nil
 	})
 	for _, remaining := range entries {
-		s.finishTask(ctx, &task{entry: remaining, next: wait{until: now}, err: err})
+		s.finishTask(ctx, &task{entry: remaining, next: wait{until: clock.Earliest(now, remaining.takenDueAt)}, err: err})
 	}
 	return tasks
 }
@@ -211,6 +222,8 @@ type destinationState struct {
 	mayReturn bool
 	// hasLongOutage is true once every lease that mayReturn has admitted is over.
 	hasLongOutage bool
+	// room is queue.Destination.UpdateRoom.
+	room int64
 }
 
 func (s *Service) newDestinationCache() *destinationCache {
@@ -225,7 +238,8 @@ func (c *destinationCache) getState(domain string) destinationState {
 		current := c.service.options.Queue.GetDestination(domain)
 		isDown := !current.DownSince.IsZero()
 		state = destinationState{
-			isOpen:        !isDown && !current.HasBacklog,
+			isOpen:        !isDown,
+			room:          current.UpdateRoom,
 			mayReturn:     isDown && c.service.options.Clock.Now().Sub(current.DownSince) < shortOutage,
 			hasLongOutage: current.DownFor >= shortOutage+c.service.timers.lease,
 		}
@@ -245,7 +259,7 @@ func (c *destinationCache) canQueue(domain string) bool {
 }
 
 // loadTask leaves t.upload nil if the upload no longer exists.
-func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
+func (s *Service) loadTask(reader store.Reader, t *task, room *roomReservation, now time.Time) error {
 	row, found, err := reader.Get(t.entry.buildKey(tableUploads))
 	if err != nil || !found {
 		return err
@@ -276,6 +290,8 @@ func (s *Service) loadTask(reader store.Reader, t *task, now time.Time) error {
 		t.isDirty = u.shortenBackoff() || t.isDirty
 	}
 	u.needsReport = u.needsReport || t.memory.hasUnusedClaim
+	room.admitTask(t, now)
+	t.isOpen = t.excludeFullDomains(t.isOpen)
 	hasReady := u.hasReady(t.isOpen, now)
 	if !hasReady && u.isSending(t.hasLongOutage, now) {
 		// Most attempts end within seconds, and then need one report and one commit.
@@ -362,7 +378,7 @@ func (t *task) computeWait(now time.Time) (next wait) {
 		switch {
 		case isSending && !target.ticket.IsZero():
 		case !t.isOpen(target.domain):
-			next.domains = append(next.domains, target.domain)
+			next.domains = append(next.domains, target.countRecipients())
 		case target.ticket.IsZero() && now.Before(target.retryAt):
 			next.until = clock.Earliest(next.until, roundUp(target.retryAt, timing.RoundAlignment))
 		default:

@@ -36,7 +36,7 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 	startCommit := func(t *task) {
 		commits.Go(func() error {
 			if stack.Grow(); t.err == nil {
-				t.err = s.commitTask(ctx, t, destinations.canQueue)
+				t.err = s.commitTask(ctx, t, t.excludeFullDomains(destinations.canQueue))
 			}
 			s.finishTask(ctx, t)
 			return nil
@@ -44,7 +44,7 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 	}
 	var querying []*task
 	for index, t := range tasks {
-		t.isOpen, t.hasLongOutage, tasks[index] = destinations.isOpen, destinations.hasLongOutage, nil
+		t.isOpen, t.hasLongOutage, tasks[index] = t.excludeFullDomains(destinations.isOpen), destinations.hasLongOutage, nil
 		if now := s.clock.Now(); t.needsRound && !t.outcome.maySend && !t.upload.hasReady(t.isOpen, now) {
 			t.notePause(now) // An outage has begun during the round, and no further one runs until it ends.
 		}
@@ -63,7 +63,7 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 	for len(querying) > 0 {
 		var check precheck
 		for ; len(querying) > 0 && len(check.queries) < api.MaxDeliveryIDs*3/4; querying = querying[1:] {
-			s.addQueries(ctx, &check, querying[0], destinations.canQueue, s.clock.Now())
+			s.addQueries(ctx, &check, querying[0], querying[0].excludeFullDomains(destinations.canQueue), s.clock.Now())
 		}
 		s.runPrecheck(ctx, check)
 		for _, t := range check.tasks {

@@ -58,8 +58,7 @@
 // # A round
 //
 // A recipient is ready if the upload is due, the recipient is neither skipped nor known to have
-// this or a newer version, no attempt for it is open, and its relay is neither down nor a
-// minute behind.
+// this or a newer version, no attempt for it is open, and its relay is up and has room for it.
 //
 //  1. Read the release record, and the progress records of this and every newer version.
 //  2. Defer to a newer version of the same burst, or to one that is already due. A later burst
@@ -77,6 +76,14 @@
 //
 // The first holder normally skips the reads: its conditional writes assume that the progress
 // record is absent or its own. A restored relay claims under new nonces.
+//
+// # Backlog
+//
+// The stream to each relay has room for the held updates that it sends in 30 s (package queue), so
+// what a holder claims leaves within the lease. An upload takes that room before its claim, unless
+// an older one is waiting for it. Otherwise it waits for that relay in the order of due times, and
+// is sent to the others. A waiting upload costs nothing until the stream pulls it. It then takes one
+// more lease, and at most one query, however long it has waited.
 //
 // # Queries before sending
 //

@@ -48,6 +48,8 @@ type fixture struct {
 	marks   map[string]queue.Ticket
 	// beforeExchange, unless nil, runs once, before the next record operations.
 	beforeExchange func()
+	// carryBatch, unless nil, gets each batch that is stored, and returns how long its reply takes.
+	carryBatch func(queue.Batch) time.Duration
 	// epoch is that of every other relay.
 	epoch api.Epoch
 	// isDown is nil while all domains answer.
@@ -155,6 +157,8 @@ func (f *fixture) Deliver(ctx context.Context, batch queue.Batch) (queue.Reply, 
 	if err := f.clock.Sleep(ctx, commitDelay); err != nil {
 		return queue.Reply{}, err
 	}
+	var duration time.Duration
+	defer func() { _ = f.clock.Sleep(ctx, duration) }()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isDown != nil && f.isDown(batch.Domain) {
@@ -168,7 +172,9 @@ func (f *fixture) Deliver(ctx context.Context, batch queue.Batch) (queue.Reply, 
 		for _, message := range batch.Messages {
 			f.marks[batch.Domain], f.deliveryCount = message.Ticket, f.deliveryCount+message.RecipientCount
 		}
-		f.batchCount++
+		if f.batchCount++; f.carryBatch != nil {
+			duration = f.carryBatch(batch)
+		}
 	}
 	reply.Mark = f.marks[batch.Domain]
 	return reply, nil

@@ -53,7 +53,8 @@ type Queue interface {
 	GetDestination(domain string) queue.Destination
 	Probe(domains ...string)
 	WatchAll(notify func(owner address.Address, ticket queue.Ticket))
-	WatchRecoveries(notify func(domain string))
+	RequestRoom(domain string, reservedBytes int64) queue.Destination
+	WatchRoom(notify func(domain string))
 }
 
 // Records runs record operations on any relays. It returns one result for each,
@@ -96,7 +97,7 @@ func New(ctx context.Context, options Options) (*Service, error) {
 	s := &Service{options: options, clock: options.ExpiryClock, timers: newTimers(options.Clock), scheduler: newScheduler(options.Domain), blobMemory: semaphore.NewWeighted(maxLoadedBytes)}
 	s.expiry = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableExpiry, s.expireUpload)
 	options.Queue.WatchAll(func(owner address.Address, _ queue.Ticket) { s.scheduler.wakeSending(owner, s.clock.Now()) })
-	options.Queue.WatchRecoveries(func(domain string) { s.scheduler.wakeBlocked(domain, s.clock.Now()) })
+	options.Queue.WatchRoom(func(domain string) { s.scheduler.pullDomain(domain, options.Queue, s.clock.Now()) })
 	now := s.clock.Now()
 	err := options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		table := store.NewKey(tableActive)

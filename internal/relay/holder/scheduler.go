@@ -3,8 +3,6 @@ package holder
 import (
 	"container/heap"
 	"hash/crc32"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,8 +37,10 @@ type entry struct {
 	runAt     time.Time
 	heapIndex int
 	isTaken   bool
-	// blockedBy has the domains whose recovery the entry waits for.
-	blockedBy []string
+	// takenDueAt is dueAt as of the last batch. It orders the entry in batches and wait lists.
+	takenDueAt time.Time
+	// waiters has an element for each domain that the entry waits for, or has been pulled by.
+	waiters []*waiter
 	// unqueued is counted in scheduler.unqueuedCounts.
 	unqueued []domainCount
 	// isIdle and pendingDomains are those of the last wait. hasChanged means that the upload was stored again since that round began.
@@ -64,7 +64,9 @@ type scheduler struct {
 	mutex   sync.Mutex
 	entries map[identifier]*entry
 	byTime  entryHeap
-	blocked map[string]map[*entry]struct{}
+	// changedLists has those of waitLists that the end of the next batch pulls.
+	waitLists    map[string]*waitList
+	changedLists map[*waitList]bool
 	// sending has, for each owner, an entry that may wait for the queue.
 	sending map[address.Address]*entry
 	// unqueuedCounts has, by domain, the sum of the entries' unqueued recipients.
@@ -72,7 +74,8 @@ type scheduler struct {
 }
 
 func newScheduler(domain string) *scheduler {
-	return &scheduler{changed: make(chan struct{}, 1), entries: map[identifier]*entry{}, blocked: map[string]map[*entry]struct{}{}, sending: map[address.Address]*entry{},
+	return &scheduler{changed: make(chan struct{}, 1), entries: map[identifier]*entry{}, sending: map[address.Address]*entry{},
+		waitLists: map[string]*waitList{}, changedLists: map[*waitList]bool{},
 		unqueuedCounts: map[unique.Handle[string]]uint64{},
 		phase:          time.Duration(crc32.ChecksumIEEE([]byte(domain))%uint32(timing.ReleaseAlignment/timing.RoundAlignment)) * timing.RoundAlignment}
 }
@@ -147,15 +150,6 @@ func (s *scheduler) realignReleases(now time.Time) {
 	heap.Init(&s.byTime)
 }
 
-// wakeBlocked makes the entries that wait for domain run soon.
-func (s *scheduler) wakeBlocked(domain string, now time.Time) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for found := range s.blocked[domain] {
-		s.advanceEntry(found, roundUp(now, timing.RoundAlignment))
-	}
-}
-
 func (s *scheduler) advanceEntry(target *entry, runAt time.Time) {
 	if target.runAt = clock.Earliest(target.runAt, runAt); target.isTaken || target.runAt.IsZero() {
 		return
@@ -186,12 +180,8 @@ func (s *scheduler) takeDue(now time.Time, limit int) (due []*entry, next time.T
 			return due, next
 		}
 		taken := heap.Pop(&s.byTime).(*entry)
-		for _, domain := range taken.blockedBy {
-			if delete(s.blocked[domain], taken); len(s.blocked[domain]) == 0 {
-				delete(s.blocked, domain)
-			}
-		}
-		taken.isTaken, taken.runAt, taken.blockedBy = true, time.Time{}, nil
+		s.removeWaiters(taken)
+		taken.isTaken, taken.runAt, taken.takenDueAt = true, time.Time{}, taken.dueAt
 		taken.isIdle, taken.hasChanged = taken.isIdle && !taken.hasChanged, false
 		due, s.sending[taken.owner] = append(due, taken), taken
 	}
@@ -201,7 +191,7 @@ func (s *scheduler) takeDue(now time.Time, limit int) (due []*entry, next time.T
 // wait says what an upload waits for after a round. The zero value means that it is finished.
 type wait struct {
 	until   time.Time
-	domains []string
+	domains []domainCount
 	// isSending adds the wait for the queue.
 	isSending bool
 	// unqueued has the due recipients whose domain is down, is behind or has deferred them.
@@ -230,33 +220,11 @@ func (s *scheduler) release(taken *entry, next wait) {
 		delete(s.entries, taken.identifier)
 		return
 	}
-	taken.blockedBy = next.domains
-	for index, domain := range next.domains {
-		// The name is a part of a group's index, which it must not keep alive.
-		domain = unique.Make(domain).Value()
-		next.domains[index] = domain
-		if s.blocked[domain] == nil {
-			s.blocked[domain] = map[*entry]struct{}{}
-			s.signalChange()
-		}
-		s.blocked[domain][taken] = struct{}{}
-	}
+	s.addWaiters(taken, next.domains)
 	if next.until.Equal(taken.dueAt) { // An earlier round does not end the alignment.
 		next.until = taken.releaseAt
 	}
 	s.advanceEntry(taken, next.until)
-}
-
-func (s *scheduler) listBlockingDomains() []string {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Sorted(maps.Keys(s.blocked))
-}
-
-func (s *scheduler) hasBlocked() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.blocked) > 0
 }
 
 func (s *scheduler) countEntries(now time.Time) (stats Stats) {

@@ -9,8 +9,12 @@ type domainCount struct {
 	recipientCount uint64
 }
 
+func (d *destination) countRecipients() domainCount {
+	return domainCount{unique.Make(d.domain), uint64(len(d.recipients))}
+}
+
 func (w *wait) addUnqueued(target *destination) {
-	w.unqueued = append(w.unqueued, domainCount{unique.Make(target.domain), uint64(len(target.recipients))})
+	w.unqueued = append(w.unqueued, target.countRecipients())
 }
 
 // replaceUnqueued requires s.mutex.

@@ -371,7 +371,7 @@ func indexExceptions(results map[address.Address]envelope.Result) map[exceptionK
 	return indexed
 }
 
-// isOpenFunc reports whether a domain is neither down nor has a backlog.
+// isOpenFunc reports whether a domain is up, and has room for the upload.
 type isOpenFunc func(domain string) bool
 
 // postponeDomains keeps the recipients in domains from being ready before retryAt. They are then queried first.

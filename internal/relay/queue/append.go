@@ -74,6 +74,7 @@ func (q *Queue) Append(tx *store.Tx, message envelope.Envelope, terms Terms) (Ti
 		local = groups[index]
 		groups = slices.Delete(groups, index, index+1)
 	}
+	groups, waiting := q.splitWaitingForwards(message, terms, groups)
 	// Each entry has the next MaxMessageRecipients of each group. All sections share one buffer.
 	var sectionLists [][]section
 	var domains []byte
@@ -97,7 +98,13 @@ func (q *Queue) Append(tx *store.Tx, message envelope.Envelope, terms Terms) (Ti
 	if len(sectionLists) > 0 {
 		template.sections = sectionLists[0]
 	}
+	if err := q.admitWaitingForwards(tx, template.getAccount(), waiting); err != nil {
+		return Ticket{}, err
+	}
 	if err := q.assignTicket(tx, template, len(sectionLists), domains); err != nil {
+		return Ticket{}, err
+	}
+	if err := q.storeWaitingForwards(tx, template.header, message, waiting); err != nil {
 		return Ticket{}, err
 	}
 	if len(sectionLists) > 0 {

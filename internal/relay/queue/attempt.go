@@ -309,6 +309,12 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 		if reply.MessageCount < len(sent) {
 			sent, a.hasBacklog = sent[:reply.MessageCount], true
 		}
+		if s.kind == StreamUpdate && err == nil {
+			duration := q.options.ExpiryClock.Now().Sub(a.startedAt)
+			q.mutex.Lock()
+			s.measureRate(sent, duration, a.hasBacklog)
+			q.mutex.Unlock()
+		}
 		defer crashpoint.Reach("relay.queue.after-record")
 		crashpoint.Reach("relay.queue.after-send")
 	}
@@ -399,6 +405,7 @@ func (a *attempt) confirm(ctx context.Context, sections []*section, reply *Reply
 	setMark(&s.position)
 	s.confirmations.addBatch(sections, reply.Position)
 	s.cursor, s.deliveredAt, s.isMarkConfirmed = max(s.cursor, mark.Sequence), now, true
+	s.returnRoom(sections)
 	settled := a.advanceStream()
 	q.markDirty(s)
 	q.mutex.Unlock()

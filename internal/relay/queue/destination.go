@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/timing"
 )
 
@@ -31,8 +32,8 @@ type destination struct {
 	// isConnected is true if the latest attempt got a result, which it can during an outage; see
 	// markDownWithResults. hasAnswered is true if a server has answered any.
 	isConnected, hasAnswered bool
-	// wasReportedClosed is true from when GetDestination has shown an outage or a backlog until its end.
-	wasReportedClosed bool
+	// isRoomRequested is true from a call of RequestRoom until its watchers are notified.
+	isRoomRequested bool
 	// epoch is the last one that it has shown in an answer or a request.
 	epoch api.Epoch
 	// lineage is nil unless the latest answer was from a relay that answers queries.
@@ -94,6 +95,13 @@ type stream struct {
 	// unreported are delivered sections whose origin is told when the cursor is saved.
 	unreported []*section
 
+	// turnBytes, unless zero, is what the stream sends in turnDuration. pendingBytes has what each producer
+	// has appended since the queue was created, and is still pending. Only StreamUpdate has these.
+	turnBytes    int64
+	pendingBytes [producerCount]int64
+	// nextForwardKey is nil unless forwards may be waiting for room. None has a lower key.
+	nextForwardKey store.Key
+
 	// isStrangerAttempt is true if the running attempt counts in Queue.strangerAttemptCount.
 	isRunning, isStrangerAttempt bool
 	// needsProbe is true if the next batch is empty, because the mark is in doubt.
@@ -149,7 +157,7 @@ func (s *stream) getOldestQueuedAt() time.Time {
 
 func (d *destination) hasBacklog(now time.Time) bool {
 	oldest := d.streams[StreamUpdate].getOldestQueuedAt()
-	return !oldest.IsZero() && now.Sub(oldest) > BacklogAge
+	return !oldest.IsZero() && now.Sub(oldest) > BacklogAge || d.streams[StreamUpdate].nextForwardKey != nil
 }
 
 // getDeliveredAt returns when the destination last confirmed mail, or zero.
@@ -214,19 +222,24 @@ func (q *Queue) markDirty(s *stream) {
 
 // GetDestination returns the state of domain, without reading the store.
 func (q *Queue) GetDestination(domain string) Destination {
+	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	state, d := Destination{IsConnected: domain == q.options.Domain}, q.destinations[domain]
+	return q.describeDestination(domain, now)
+}
+
+// describeDestination requires q.mutex.
+func (q *Queue) describeDestination(domain string, now time.Time) Destination {
+	state, d := Destination{IsConnected: domain == q.options.Domain, UpdateRoom: initialTurnBytes}, q.destinations[domain]
 	if d == nil {
 		return state
 	}
 	state.IsConnected, state.DownSince = state.IsConnected || d.isConnected && d.downAt.IsZero(), d.downSince
-	state.HasBacklog, state.LastOutage, state.RecoveredAt = d.hasBacklog(q.options.ExpiryClock.Now()), d.lastOutage, d.recoveredAt
-	if !d.downAt.IsZero() {
-		state.DownFor = q.options.ExpiryClock.Now().Sub(d.downAt)
+	state.HasBacklog, state.LastOutage, state.RecoveredAt = d.hasBacklog(now), d.lastOutage, d.recoveredAt
+	if state.UpdateRoom = d.streams[StreamUpdate].computeRoom(producerHolder, now); !d.downAt.IsZero() {
+		state.DownFor = now.Sub(d.downAt)
 		state.MayBeBusy = d.mayBeBusy && state.DownFor < timing.OutageThreshold
 	}
-	d.wasReportedClosed = d.wasReportedClosed || state.HasBacklog || !d.downAt.IsZero()
 	return state
 }
 
@@ -314,7 +327,7 @@ type DestinationStats struct {
 	Domain            string `json:"domain"`
 	PendingDeliveries int    `json:"pending_deliveries"`
 	// DeferredDeliveries counts those of them that wait for a retry because the
-	// destination has deferred them.
+	// destination has deferred them, and the forwards that wait for room in its stream.
 	DeferredDeliveries int `json:"deferred_deliveries"`
 	// OldestAge is how long the oldest of the others has waited to be sent.
 	OldestAge time.Duration `json:"oldest_age_nanoseconds"`

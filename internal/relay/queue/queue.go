@@ -115,7 +115,7 @@ type Queue struct {
 	// for. Only transactions use it.
 	handlerDepth int
 
-	wakeScheduler, wakeRetries, wakeCleanUp chan struct{}
+	wakeScheduler, wakeRetries, wakeForwards, wakeCleanUp chan struct{}
 	// wakeCheckpoint says that there is something to save, and hastenCheckpoint
 	// that it cannot wait.
 	wakeCheckpoint, hastenCheckpoint chan struct{}
@@ -134,6 +134,8 @@ type Queue struct {
 	recent       recentDeliveries
 	destinations map[string]*destination
 	dirtyStreams map[*stream]bool
+	// forwardTurns has the streams that may have room for their waiting forwards.
+	forwardTurns map[*stream]bool
 	blocked      map[string]bool
 	banned       map[address.Address]bool
 	// quarantinedCount is the number of rows in tableQuarantine.
@@ -159,10 +161,10 @@ func newEmptyQueue(options Options) *Queue {
 	newSignal := func() chan struct{} { return make(chan struct{}, 1) }
 	q := &Queue{
 		options: options, handlers: map[Kind]ResultHandler{}, epoch: rand.Uint64() | 1, storeEpoch: options.Store.GetPosition().Epoch,
-		wakeScheduler: newSignal(), wakeRetries: newSignal(), wakeCleanUp: newSignal(),
+		wakeScheduler: newSignal(), wakeRetries: newSignal(), wakeForwards: newSignal(), wakeCleanUp: newSignal(),
 		wakeCheckpoint: newSignal(), hastenCheckpoint: newSignal(), pageSlot: newSignal(),
 		epochEnds: map[uint64]uint64{}, windowUsage: map[account]int64{}, destinations: map[string]*destination{},
-		dirtyStreams: map[*stream]bool{}, blocked: map[string]bool{},
+		dirtyStreams: map[*stream]bool{}, forwardTurns: map[*stream]bool{}, blocked: map[string]bool{},
 		banned: map[address.Address]bool{},
 	}
 	budgetBytes := int64(fullWindowBudget)
@@ -248,7 +250,7 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 			d.pingAt = now.Add(rand.N(time.Minute))
 			return nil
 		}),
-		q.loadOutages(reader, now))
+		q.loadOutages(reader, now), q.loadWaitingForwards(reader))
 	if err == nil {
 		damaged, err = q.loadLog(reader, now)
 	}
@@ -287,7 +289,7 @@ func (q *Queue) Run(ctx context.Context) error {
 		q.schedule(d, now)
 	}
 	q.mutex.Unlock()
-	for _, run := range []func(context.Context){q.runCheckpoints, q.runRetries, q.runCleanUps, q.runQuarantine} {
+	for _, run := range []func(context.Context){q.runCheckpoints, q.runRetries, q.runForwardTurns, q.runCleanUps, q.runQuarantine} {
 		running.Go(func() { run(ctx) })
 	}
 

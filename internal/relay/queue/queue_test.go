@@ -157,7 +157,7 @@ func TestBacklogIsGoneSoonAfterAShortOutage(t *testing.T) {
 		}
 		f.useRemote(one, func(r *remote) { r.isDead, r.batchCount = false, 0 })
 		time.Sleep(minBackoffLimit + 2*time.Second)
-		if state := f.queue.GetDestination(one); f.queue.Stats().PendingDeliveries > 0 || state != (Destination{IsConnected: true, LastOutage: state.LastOutage, RecoveredAt: state.RecoveredAt}) {
+		if state := f.queue.GetDestination(one); f.queue.Stats().PendingDeliveries > 0 || state != (Destination{IsConnected: true, LastOutage: state.LastOutage, RecoveredAt: state.RecoveredAt, UpdateRoom: state.UpdateRoom}) {
 			t.Errorf("the destination has the state %+v and %+v", state, f.queue.Stats())
 		}
 		f.useRemote(one, func(r *remote) {

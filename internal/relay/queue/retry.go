@@ -24,12 +24,10 @@ func (q *Queue) computeRetryTime(e *entry) time.Time {
 // insertRetry stores a copy of e for the recipients of message at indexes.
 func (q *Queue) insertRetry(tx *store.Tx, e *entry, message envelope.Envelope, indexes []int, retryAt time.Time, reason string) error {
 	domain := message.Recipients[0].Domain()
-	e.sectionSequence = cmp.Or(e.sectionSequence, e.Ticket.Sequence)
-	if err := e.storeData(tx, 1); err != nil {
+	row, err := buildRetryRow(tx, e, message, indexes)
+	if err != nil {
 		return err
 	}
-	deferred := section{entry: e, domain: []byte(domain), count: len(indexes), packed: PackRecipients(nil, message, indexes)}
-	row := deferred.buildRow(e.Envelope, 1)
 	rows, err := writeRetryRow(tx, row, retryAt)
 	tx.OnCommit(func() {
 		q.mutex.Lock()
@@ -43,14 +41,29 @@ func (q *Queue) insertRetry(tx *store.Tx, e *entry, message envelope.Envelope, i
 	return err
 }
 
+// buildRetryRow returns a copy of e for the recipients of message at indexes, with a reference to its Body.
+func buildRetryRow(tx *store.Tx, e *entry, message envelope.Envelope, indexes []int) (*entry, error) {
+	e.sectionSequence = cmp.Or(e.sectionSequence, e.Ticket.Sequence)
+	if err := e.storeData(tx, 1); err != nil {
+		return nil, err
+	}
+	deferred := section{entry: e, domain: []byte(message.Recipients[indexes[0]].Domain()), count: len(indexes), packed: PackRecipients(nil, message, indexes)}
+	return deferred.buildRow(e.Envelope, 1), nil
+}
+
 // writeRetryRow stores row, which already has a reference to its Body.
 func writeRetryRow(tx *store.Tx, row *entry, retryAt time.Time) (rowSummary, error) {
+	return writeRowWithPrefix(tx, store.NewKey(tableRetry).AppendTime(retryAt), row)
+}
+
+// writeRowWithPrefix is writeRetryRow for a key that starts with prefix.
+func writeRowWithPrefix(tx *store.Tx, prefix store.Key, row *entry) (rowSummary, error) {
 	id, err := tx.NextID(tableRetry)
 	if err != nil {
 		return rowSummary{}, err
 	}
 	backlogRowCount.Add(1)
-	tx.Set(store.NewKey(tableRetry).AppendTime(retryAt).AppendUint64(id), row.encode())
+	tx.Set(prefix.AppendUint64(id), row.encode())
 	return countRetryRow(tx, row, 1)
 }
 
@@ -115,7 +128,7 @@ func (q *Queue) appendDueRetries(ctx context.Context) (next time.Time, err error
 	now, prefix := q.options.ExpiryClock.Now(), store.NewKey(tableRetry)
 	var page retryPage
 	err = q.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
-		return scanRows(reader, prefix, prefix.End(), func(key []byte, row *section) (bool, error) {
+		return scanRows(reader, prefix, buildWaitingPrefix(), func(key []byte, row *section) (bool, error) {
 			if next = store.NewKeyDecoder(key).ReadTime(); next.After(now) {
 				return false, nil
 			}
@@ -131,24 +144,27 @@ func (q *Queue) appendDueRetries(ctx context.Context) (next time.Time, err error
 	if err != nil || len(page.rows) == 0 {
 		return next, err
 	}
-	return next, q.commitPage(ctx, func(tx *store.Tx) error {
-		for index, row := range page.rows {
-			_, isPresent, err := tx.BypassCache().Get(page.keys[index])
-			if err != nil || !isPresent { // The operator has purged it.
-				return err
-			}
-			appended := *row
-			appended.queuedAt = now
-			if appended.Ticket, err = q.allocateTickets(tx, 1); err != nil {
-				return err
-			}
-			pending := row.sections[0]
-			pending.entry = &appended
-			// The entry enters its window first, so that no count drops to zero in between.
-			if err := errors.Join(q.appendToLog(tx, &appended), q.deleteRetryRow(tx, page.keys[index], row), q.indexPending(tx, &pending)); err != nil {
-				return err
-			}
+	return next, q.commitPage(ctx, func(tx *store.Tx) error { return q.appendRetryPage(tx, page, now) })
+}
+
+// appendRetryPage moves the rows of page to the log.
+func (q *Queue) appendRetryPage(tx *store.Tx, page retryPage, now time.Time) error {
+	for index, row := range page.rows {
+		_, isPresent, err := tx.BypassCache().Get(page.keys[index])
+		if err != nil || !isPresent { // The operator has purged it.
+			return err
 		}
-		return nil
-	})
+		appended := *row
+		appended.queuedAt = now
+		if appended.Ticket, err = q.allocateTickets(tx, 1); err != nil {
+			return err
+		}
+		pending := row.sections[0]
+		pending.entry = &appended
+		// The entry enters its window first, so that no count drops to zero in between.
+		if err := errors.Join(q.appendToLog(tx, &appended), q.deleteRetryRow(tx, page.keys[index], row), q.indexPending(tx, &pending)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -139,12 +139,7 @@ func (q *Queue) endAttempt(s *stream, hasFailed bool, now time.Time) {
 		s.failureCount++
 	}
 	s.grantTurns()
-	if d.wasReportedClosed && d.downAt.IsZero() && !d.hasBacklog(now) {
-		d.wasReportedClosed = false
-		for _, notify := range q.watchers.forRecoveries {
-			go notify(d.domain)
-		}
-	}
+	q.offerRoom(d, now)
 	if s.isStrangerAttempt {
 		q.strangerAttemptCount--
 		for q.strangerAttemptCount < maxStrangerAttempts && q.waitingStrangers.Len() > 0 {

@@ -111,7 +111,8 @@ func (a *attempt) recordSettlement(tx *store.Tx, t *settlement) error {
 		s.settledCursor, s.previousSettleVersion = s.cursor, s.settleVersion
 		t.applyTo(&s.position, version, now)
 		s.rows, s.unreported, s.isMarkConfirmed = row.rows, nil, s.isMarkConfirmed || t.change != nil
-		if t.through > 0 {
+		if s.returnRoom(t.skipped); t.through > 0 {
+			s.returnRoom(t.sections)
 			changed = append(changed, a.advanceStream()...)
 		}
 		q.mutex.Unlock()

@@ -18,7 +18,7 @@ const (
 	// tableBacklog has the sections that have left the log unsent, by domain, stream
 	// and sequence.
 	tableBacklog
-	// tableRetry has the deferred recipients, by retry time and ID.
+	// tableRetry has the deferred recipients, by retry time and ID, and then the forwards that wait for room; see buildWaitingPrefix.
 	tableRetry
 	// tableStreams has a streamRow by domain and stream.
 	tableStreams

@@ -73,8 +73,10 @@ type Destination struct {
 	// IsConnected is true if its mail server has answered the latest attempt. A domain that
 	// does not exist, is blocked or serves no mail is down.
 	IsConnected bool
-	// HasBacklog is true if the oldest unsent update is older than BacklogAge.
+	// HasBacklog is true if the oldest unsent update is older than BacklogAge, or forwards wait for room.
 	HasBacklog bool
+	// UpdateRoom is how many more bytes of held updates the stream would send well within a lease.
+	UpdateRoom int64
 	// DownSince is the first of the attempts that have failed since the last answer.
 	DownSince time.Time
 	// LastOutage is the length of the last one that has ended, which was at RecoveredAt on the expiry clock.

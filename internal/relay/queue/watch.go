@@ -4,9 +4,9 @@ import "example.org/vostok/internal/address"
 
 // watchers has callbacks, which are all added before Queue.Run.
 type watchers struct {
-	forTickets    []func(address.Address, Ticket)
-	forRecoveries []func(string)
-	forLosses     []func()
+	forTickets []func(address.Address, Ticket)
+	forRoom    []func(string)
+	forLosses  []func()
 }
 
 // WatchAll calls notify, which must not block, when a tracked message settles or gets an exception,
@@ -15,10 +15,10 @@ func (q *Queue) WatchAll(notify func(owner address.Address, ticket Ticket)) {
 	q.watchers.forTickets = append(q.watchers.forTickets, notify)
 }
 
-// WatchRecoveries calls notify when a domain is neither down nor has a backlog, after
-// GetDestination has reported either. Call it before Run.
-func (q *Queue) WatchRecoveries(notify func(domain string)) {
-	q.watchers.forRecoveries = append(q.watchers.forRecoveries, notify)
+// WatchRoom calls notify when a domain is up and has room for held updates, once after each call of
+// RequestRoom. Call it before Run.
+func (q *Queue) WatchRoom(notify func(domain string)) {
+	q.watchers.forRoom = append(q.watchers.forRoom, notify)
 }
 
 // WatchLosses calls notify, which must not block, when a result of HasLost may have changed.

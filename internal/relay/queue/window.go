@@ -130,7 +130,9 @@ func (q *Queue) addToWindow(e *entry, blob store.BlobID, now time.Time) {
 		wasEmpty, wasFull := !s.hasPending(), s.hasFullBatch()
 		s.sections, s.sectionBytes = append(s.sections, added), s.sectionBytes+added.countBytes()
 		added.position = s.droppedCount + uint64(len(s.sections))
-		s.windowCount += added.count
+		if s.windowCount += added.count; kind == StreamUpdate {
+			s.pendingBytes[e.terms.getProducer()] += int64(added.countBytes())
+		}
 		q.recent.addSection(added)
 		if item.pendingCount, item.pendingBytes = item.pendingCount+1, item.pendingBytes+added.countMemoryBytes(); wasEmpty {
 			s.cursor, s.sendAt = item.sequence-1, time.Time{}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/relay"
 )
 
@@ -188,7 +189,7 @@ func (n *Network) CountOperations(ctx context.Context) map[string]int64 {
 		for run := current.process.Load(); run != nil; run = run.previous {
 			if operations := run.operations.Load(); operations != nil {
 				for name, count := range *operations {
-					total[name] += int64(count)
+					total[name] = counter.Merge(name, total[name], int64(count))
 				}
 			}
 			total[OperationContextSwitches] += run.countContextSwitches()

@@ -16,6 +16,7 @@ import (
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/buildinfo"
 	"example.org/vostok/internal/check"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/sim/activity"
 	"example.org/vostok/internal/sim/history"
 	"example.org/vostok/internal/sim/timeline"
@@ -145,7 +146,7 @@ func addOperations(total, other map[string]int64) map[string]int64 {
 		total = map[string]int64{}
 	}
 	for name, count := range other {
-		total[name] += count
+		total[name] = counter.Merge(name, total[name], count)
 	}
 	return total
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/sim/localnet"
 	"example.org/vostok/internal/sim/report"
 )
@@ -76,7 +77,9 @@ func describePhase(start, end reading) report.Phase {
 		RelayCPUSeconds: end.usage.CPUSeconds - start.usage.CPUSeconds, Operations: map[string]int64{},
 	}
 	for name, count := range end.usage.Operations {
-		phase.Operations[name] = count - start.usage.Operations[name]
+		if phase.Operations[name] = count; !counter.IsMaximum(name) {
+			phase.Operations[name] -= start.usage.Operations[name]
+		}
 	}
 	return phase
 }
