@@ -59,12 +59,7 @@ func TestWebServerInPlaceOfTheOldRelayGetsAMailedOrder(t *testing.T) {
 	f := startMoveFixture(t, 2)
 	mover, oldLogin := f.seedUser(nil)
 	mover.requireSync()
-	mover.setIntercept(func(request *http.Request, next http.RoundTripper) (*http.Response, error) {
-		if request.URL.Host == f.Domain(0) {
-			return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody}, nil
-		}
-		return next.RoundTrip(request)
-	})
+	mover.removeAPI(f.Domain(0))
 	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
 	f.WaitUntil("the drain has started", func() bool {
 		_, err := f.API().GetDrain(t.Context(), oldLogin)

@@ -37,7 +37,8 @@ type Change struct {
 	Sequence int       `json:"sequence"`
 	Time     Timestamp `json:"time"`
 	// Added goes to the front of the list, in this order.
-	Added   []api.Credentials `json:"added,omitempty"`
+	Added []api.Credentials `json:"added,omitempty"`
+	// Removed, in an Unforwarded change, also has the result of [State.ListExposedAddresses].
 	Removed []address.Address `json:"removed,omitempty"`
 	// Immediate asks for a release without the hold.
 	Immediate bool `json:"immediate,omitempty"`
@@ -95,12 +96,25 @@ func (s *State) AddChange(change Change) error {
 		return err
 	}
 	change.Sequence, change.HasDeliveryIDs = len(s.Changes), true
-	if change.Hides() {
+	if change.Removed = slices.Concat(change.Removed, s.ListExposedAddresses(change)); change.Hides() {
 		digest := sha256.Sum256([]byte(change.ID))
 		change.Salt = cert.Salt(max(binary.BigEndian.Uint64(digest[:]), 1))
 	}
 	s.Merge(&State{Changes: []Change{change}})
 	return nil
+}
+
+// ListExposedAddresses returns the addresses that were removed before change, and whose drains would show
+// its list to their relays although it is Unforwarded. The change removes them again, which every release
+// takes for a removal without forwarding.
+func (s *State) ListExposedAddresses(change Change) []address.Address {
+	if !change.Unforwarded {
+		return nil
+	}
+	next := computeList(append(slices.Clone(s.Changes), change))
+	return slices.DeleteFunc(s.ListRemovedAddresses(), func(removed address.Address) bool {
+		return s.IsUnforwarded(removed) || slices.ContainsFunc(next, func(kept address.Address) bool { return kept.Domain() == removed.Domain() })
+	})
 }
 
 // CheckEdit returns an error unless adding addedCount new addresses and
@@ -209,7 +223,7 @@ func (s *State) IsHiddenFrom(mailbox address.Address) bool {
 	return s.hasLeftRelay(mailbox, Change.Hides)
 }
 
-// hasLeftRelay reports whether a change that satisfies matches has removed mailbox, or another
+// hasLeftRelay reports whether a change that satisfies matches has removed mailbox since its last addition, or another
 // address on its relay. The latter counts if it left none there, until the user adds one again.
 func (s *State) hasLeftRelay(mailbox address.Address, matches func(Change) bool) bool {
 	isOnRelay := func(other address.Address) bool { return other.Domain() == mailbox.Domain() }
@@ -219,14 +233,17 @@ func (s *State) hasLeftRelay(mailbox address.Address, matches func(Change) bool)
 			!hasReturned && slices.ContainsFunc(change.Removed, isOnRelay) && !slices.ContainsFunc(computeList(s.Changes[:index+1]), isOnRelay)) {
 			return !slices.Contains(s.ListAddresses(), mailbox)
 		}
+		if slices.ContainsFunc(change.Added, func(added api.Credentials) bool { return added.Address == mailbox }) {
+			break
+		}
 		hasReturned = hasReturned || slices.ContainsFunc(change.Added, func(added api.Credentials) bool { return isOnRelay(added.Address) })
 	}
 	return false
 }
 
-// FindCredentials returns the login of a current or removed address.
+// FindCredentials returns the last login of a current or removed address.
 func (s *State) FindCredentials(mailbox address.Address) (login api.Credentials, found bool) {
-	for _, change := range s.Changes {
+	for _, change := range slices.Backward(s.Changes) {
 		for _, added := range change.Added {
 			if added.Address == mailbox {
 				return added, true

@@ -13,6 +13,9 @@
 // 500 blocks and 500 deletions of contacts; and the Message-IDs of the latest 200 messages that
 // were cancelled unsent.
 //
+// An unforwarded change also lists the addresses that earlier changes have removed, so that
+// their drains lose their targets. An address that is added again has the later password.
+//
 // A change hides the list if it is unforwarded or retires_locator. It also has the inputs of
 // the certificate's delivery notation (package cert), so that all devices sign equal bytes:
 //

@@ -13,19 +13,27 @@ type DrainStart struct {
 	EndsAt  Timestamp `json:"ends_at,omitempty"`
 }
 
-// IndexRemovals returns, for each removed address, the last change that has removed it. An address that
-// a merge has pushed out of a full list gets the last change of the list.
+// IndexRemovals returns, for each removed address, the last change that has removed it, other than one
+// that only hides the list from it. An address that a merge has pushed out of a full list gets the last change of the list.
 func (s *State) IndexRemovals() map[address.Address]Change {
-	removals, last := map[address.Address]Change{}, s.GetLastListChange()
-	for _, owner := range s.ListRemovedAddresses() {
-		removals[owner] = last
-	}
+	known := map[address.Address]Change{}
 	for _, change := range s.Changes {
+		for _, added := range change.Added {
+			delete(known, added.Address)
+		}
 		for _, owner := range change.Removed {
-			if _, isRemoved := removals[owner]; isRemoved {
-				removals[owner] = change
+			if _, isRemoved := known[owner]; !isRemoved || !change.Unforwarded {
+				known[owner] = change
 			}
 		}
+	}
+	removals := map[address.Address]Change{}
+	for _, owner := range s.ListRemovedAddresses() {
+		removal, found := known[owner]
+		if !found {
+			removal = s.GetLastListChange()
+		}
+		removals[owner] = removal
 	}
 	return removals
 }

@@ -170,6 +170,9 @@ func (c *Service) sendDueRequests(ctx context.Context, force bool) (next time.Ti
 		return time.Time{}, err
 	}
 	defer unlock()
+	if mayPublish, err := c.Records.MayPublishChange(ctx); !mayPublish {
+		return time.Time{}, err
+	}
 	if err := c.Moves.RepairList(ctx); err != nil {
 		return time.Time{}, err
 	}

@@ -473,7 +473,7 @@ func TestAbandonedCandidateExpires(t *testing.T) {
 		require.NoError(t, err)
 		previous, added := a.State.Clone(), []api.Credentials{profile.GenerateCredentials("relay2.test")}
 		require.NoError(t, a.State.AddChange(account.Change{ID: id, Time: account.NewTimestamp(relays.Clock().Now()), Added: added, Removed: []profile.Address{replaced}}))
-		isTaken, err = laptop.Records.AgreeOnReplacement(t.Context(), previous, a, replaced)
+		isTaken, err = laptop.Records.AgreeOnReplacement(t.Context(), previous, a, replaced, func(context.Context, *account.State, ...profile.Address) error { return nil })
 		require.NoError(t, err)
 		return isTaken
 	}

@@ -89,6 +89,7 @@ func IsAccountUnknown(err error) bool {
 }
 
 // applyRetirementReply also takes it as final if the server at the domain does not know the account or the request.
+// A drain that waits for the proof outlasts a server without the API, which may be the relay's maintenance page.
 func (d *Drain) applyRetirementReply(reply DrainReply, now time.Time) {
 	err := reply.Err
 	if err == nil && d.HasTimedOut() && reply.Phase != DrainFinished {
@@ -103,7 +104,7 @@ func (d *Drain) applyRetirementReply(reply DrainReply, now time.Time) {
 		d.Unanswered += min(max(now.Sub(d.At), 0), maxCountedGap)
 		d.IsUnstarted = d.Unanswered < 2*timing.DrainDuration
 	}
-	if d.At = now; err == nil || IsAccountUnknown(err) {
+	if d.At = now; err == nil || IsAccountUnknown(err) && (!d.HasTimedOut() || !errors.Is(err, api.ErrUnsupported)) {
 		d.AbandonProof()
 		d.Receipt, d.LastFetch = reply.Status.Position, FetchFailures{}
 		return

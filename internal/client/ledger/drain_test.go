@@ -58,7 +58,10 @@ func TestRetirementIsDueUntilTheRelayAnswersAndAfterItsLoss(t *testing.T) {
 		t.Fatal("failures have ended the assertion")
 	}
 	foreign := drain
-	if foreign.ApplyReply(goal, DrainReply{Err: api.ErrUnsupported}, now); foreign.NeedsRetirement() || foreign.IsWatched() {
+	if foreign.ApplyReply(goal, DrainReply{Err: api.ErrUnsupported}, now); !foreign.NeedsRetirement() {
+		t.Errorf("after a maintenance page the drain is %+v, expected one that waits for the proof", foreign)
+	}
+	if foreign.ApplyReply(goal, DrainReply{Err: api.Errorf(api.CodeNotFound, "no account")}, now); foreign.NeedsRetirement() || foreign.IsWatched() {
 		t.Errorf("after the answer of another server the drain is %+v", foreign)
 	}
 	if version := drain.GetRetirementGoal().Request.Version; version != 0 {

@@ -112,6 +112,9 @@ func (p *reconciliation) run(ctx context.Context) (next time.Time, err error) {
 	for range maxRestarts {
 		recordNext, err := p.proxy.MergeAccountRecord(ctx, scope)
 		if err == nil {
+			if a, err := p.Records.ReadAccount(); err != nil || p.Records.IsDeviceRemoved(a.State) {
+				return time.Time{}, err
+			}
 			err = p.RepairList(ctx)
 		}
 		if err == nil {
@@ -177,11 +180,7 @@ func (p *reconciliation) hasSeenNewerVersion() bool {
 
 // hasSharedState reports whether any copy of the account record had the state when the reconciliation read it.
 func (p *reconciliation) hasSharedState() bool {
-	if p.account == nil {
-		return true
-	}
-	digest := p.account.State.Digest()
-	return slices.ContainsFunc(p.account.ListRecordHosts(), func(host string) bool { return p.account.Progress.Copies[host].Digest == digest })
+	return p.account == nil || p.account.HasSharedState()
 }
 
 // load reads the account, and the contacts and the evidence unless the list never changed.

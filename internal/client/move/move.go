@@ -24,7 +24,7 @@ import (
 // SaveMove replaces the current addresses with one on relay, which is a domain, a
 // URL or a dcaccount: link. The old addresses drain, and every eligible contact
 // gets an update. If a current address is on relay already, SaveMove keeps it, so
-// it is safe to repeat.
+// it is safe to repeat. A dclogin: link counts only if that address has its login.
 //
 // An error means that nothing changed. The caller first merges the account record
 // and applies the waiting mail, so that the change starts from the present list and contacts.
@@ -33,8 +33,20 @@ func (c *Service) SaveMove(ctx context.Context, relay string, options types.Move
 	if err != nil {
 		return nil, profile.NewArgumentError("%w", err)
 	}
+	linked, linkErr := api.SignUpLink(relay).ParseLogin()
+	a, err := c.Records.ReadAccount()
+	if err := cmp.Or(linkErr, err); err != nil {
+		return nil, err
+	}
 	return c.changeList(ctx, options, func(current []address.Address) listEdit {
 		index := slices.IndexFunc(current, func(entry address.Address) bool { return entry.Domain() == domain })
+		if linked != nil {
+			if known, _ := a.State.FindCredentials(linked.Address); known != *linked || !slices.Contains(current, linked.Address) {
+				removed := slices.DeleteFunc(slices.Clone(current), func(entry address.Address) bool { return entry == linked.Address })
+				return listEdit{addedDomain: domain, link: api.SignUpLink(relay), removed: removed}
+			}
+			index = slices.Index(current, linked.Address)
+		}
 		if index < 0 {
 			return listEdit{addedDomain: domain, link: api.SignUpLink(relay), removed: current}
 		}
@@ -252,7 +264,7 @@ func (p *reconciliation) saveChange(ctx context.Context, options types.MoveOptio
 		}
 	}
 
-	for _, removed := range change.Removed {
+	for _, removed := range slices.Concat(change.Removed, a.State.ListExposedAddresses(change)) {
 		if change.Hides() {
 			candidates.Hidden = append(candidates.Hidden, removed.Domain())
 		}
@@ -319,7 +331,7 @@ func (p *reconciliation) commitChange(ctx context.Context, change account.Change
 		proposal.Replaced = change.Removed[0]
 	}
 	if c.Emit(proposal); change.IsAutomatic() {
-		if isTaken, err := c.Records.AgreeOnReplacement(ctx, previous, changed, proposal.Replaced); isTaken || err != nil {
+		if isTaken, err := c.Records.AgreeOnReplacement(ctx, previous, changed, proposal.Replaced, c.requireWorkingAddress); isTaken || err != nil {
 			return saved, cmp.Or(err, ErrAlreadyReplaced)
 		}
 	}

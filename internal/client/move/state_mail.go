@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,6 +50,7 @@ func RequestStateMail(tx *store.Tx) error {
 // because a stock relay keeps no copy of it, or after RequestStateMail.
 func (c *Service) mailAccountState(ctx context.Context, a *announce.Account) error {
 	isRequested, err := profile.Read(c.Profile, func(tx *store.Tx) (bool, error) { return profile.LoadJSONState[bool](tx, stateMailRequestName) })
+	c.LogFailure(ctx, "store the relay list in a former mailbox", c.appendAccountState(ctx, a))
 	isForStockRelay := announce.NeedsStateMail(a)
 	if err != nil || !isRequested && !isForStockRelay {
 		return err
@@ -59,7 +61,7 @@ func (c *Service) mailAccountState(ctx context.Context, a *announce.Account) err
 	}
 	// A sibling on a stock relay may know only the addresses that are draining.
 	var addresses []profile.Address
-	for _, mailbox := range a.ListMailboxes() {
+	for _, mailbox := range a.ListHolderCandidates() {
 		if isForStockRelay || !mailbox.Draining {
 			addresses = append(addresses, mailbox.Address)
 		}
@@ -75,6 +77,51 @@ func (c *Service) mailAccountState(ctx context.Context, a *announce.Account) err
 		}
 		return tx.DeleteState(stateMailRequestName)
 	})
+}
+
+// appendedDigestsName holds, for each hidden mailbox, the digest of the last state that appendAccountState has stored there.
+const appendedDigestsName = "state_mail_appended"
+
+// appendAccountState is mailAccountState for the mailboxes from which the list is hidden, since
+// a mail to them would name a current address. It leaves out those whose last login has failed.
+func (c *Service) appendAccountState(ctx context.Context, a *announce.Account) error {
+	hidden := slices.DeleteFunc(a.ListMailboxes(), func(mailbox announce.Mailbox) bool {
+		return !a.State.HasSiblings() || !a.Progress.Copies[mailbox.Address.Domain()].IsUnsupported || !a.State.IsHiddenFrom(mailbox.Address)
+	})
+	if len(hidden) == 0 {
+		return nil
+	}
+	ownRelays, relaysErr := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
+	previous, err := profile.Read(c.Profile, func(tx *store.Tx) (map[profile.Address]string, error) {
+		return profile.LoadJSONState[map[profile.Address]string](tx, appendedDigestsName)
+	})
+	if err := cmp.Or(relaysErr, err); err != nil {
+		return err
+	}
+	digest, digests := a.State.Digest(), map[profile.Address]string{}
+	appendState := func(login api.Credentials) error {
+		mail, err := c.BuildStateMail(a.State)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+		defer cancel()
+		return c.Outgoing.AppendMail(ctx, login, mail)
+	}
+	for _, mailbox := range hidden {
+		if previous[mailbox.Address] == digest {
+			digests[mailbox.Address] = digest
+		} else if ownRelays.IsWorking(mailbox.Address) {
+			appendErr := appendState(mailbox.Credentials)
+			if err = errors.Join(err, appendErr); appendErr == nil {
+				digests[mailbox.Address] = digest
+			}
+		}
+	}
+	if maps.Equal(previous, digests) {
+		return err
+	}
+	return errors.Join(err, c.Store.Update(ctx, func(tx *store.Tx) error { return profile.SaveJSONState(tx, appendedDigestsName, digests) }))
 }
 
 // readStateMail merges the account states among the first mails of login, which is no mailbox of the profile yet.

@@ -28,8 +28,8 @@ const (
 
 // CorrectClock measures and stores the device's clock offset.
 func (c *Service) CorrectClock(ctx context.Context, a *announce.Account) error {
-	// An upload may be waiting. All relays but the first are asked after the hedge delay.
-	measureCtx, cancel := context.WithTimeout(ctx, c.GetHedgeDelay()+c.Clock.ShortenTimeout(clockRequestTimeout))
+	// An upload may be waiting. The record relays are asked after one hedge delay per own relay.
+	measureCtx, cancel := context.WithTimeout(ctx, time.Duration(len(a.State.ListAddresses()))*c.GetHedgeDelay()+c.Clock.ShortenTimeout(clockRequestTimeout))
 	defer cancel()
 	offset := c.SelectClockOffset(measureCtx, a, make(map[string]time.Duration))
 	if (offset - a.Progress.ClockOffset).Abs() < clockTolerance {
@@ -90,7 +90,7 @@ func (c *Service) SelectClockOffset(ctx context.Context, a *announce.Account, of
 	for _, mailbox := range a.State.ListAddresses() {
 		domains = append(domains, mailbox.Domain())
 	}
-	c.measureClockOffsets(ctx, append(domains, a.State.ListRecordRelays()...), offsets)
+	c.measureClockOffsets(ctx, append(domains, a.State.ListRecordRelays()...), len(domains), offsets)
 	switch {
 	case len(offsets) == 0:
 		return a.Progress.ClockOffset
@@ -105,9 +105,9 @@ func hasZeroOffset(offsets map[string]time.Duration) bool {
 }
 
 // measureClockOffsets adds to offsets each of domains that answers, until one
-// agrees with the device. If offsets is empty, it asks the first domain alone
-// for the hedge delay.
-func (c *Service) measureClockOffsets(ctx context.Context, domains []string, offsets map[string]time.Duration) {
+// agrees with the device. It gives each of the first ownCount the hedge delay, so that the
+// others see the device's IP address only if no own relay confirms its clock.
+func (c *Service) measureClockOffsets(ctx context.Context, domains []string, ownCount int, offsets map[string]time.Duration) {
 	if hasZeroOffset(offsets) {
 		return
 	}
@@ -115,7 +115,6 @@ func (c *Service) measureClockOffsets(ctx context.Context, domains []string, off
 	defer cancel()
 	var mutex sync.Mutex
 	var requests sync.WaitGroup
-	isHedged := len(offsets) == 0
 	for index, domain := range domains {
 		finished := make(chan struct{})
 		requests.Go(func() {
@@ -132,9 +131,10 @@ func (c *Service) measureClockOffsets(ctx context.Context, domains []string, off
 				cancel()
 			}
 		})
-		if index == 0 && isHedged {
+		if index < ownCount {
 			select {
 			case <-finished:
+			case <-ctx.Done():
 			case <-time.After(c.GetHedgeDelay()):
 			}
 		}

@@ -43,6 +43,9 @@ func (c *Service) ReconcileLocator(ctx context.Context, force bool) (next time.T
 		hosts, nextWrite := announce.PlanLocatorWrites(a, c.GetTimers(), force, now)
 		switch replaceAt := announce.ComputeReplacementTime(a, c.GetTimers(), now); {
 		case len(hosts) > 0:
+			if mayPublish, err := c.MayPublishChange(ctx); !mayPublish {
+				return time.Time{}, err
+			}
 			err = c.writeLocator(ctx, a, hosts)
 		case !replaceAt.IsZero() && !now.Before(replaceAt):
 			err = c.replaceRecordRelays(ctx, a)

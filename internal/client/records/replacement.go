@@ -3,6 +3,7 @@ package records
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/timing"
 )
 
 // emitReplacements reports each address that an automatic move has removed since LoadAccount.
@@ -37,6 +39,9 @@ func (s *StoredAccount) hadChange(id api.ID) bool {
 // maxCandidateAge is the age from which a candidate counts as abandoned. Its change would be dated too far back.
 const maxCandidateAge = 24 * time.Hour
 
+// AddressProbe returns nil if one of addresses, whose logins are in state, takes mail.
+type AddressProbe func(ctx context.Context, state *account.State, addresses ...profile.Address) error
+
 // AgreeOnReplacement lets the devices agree on one change that removes replaced from previous. changed has that of this
 // device. If another one wins, it is merged into the profile, and isTaken is true.
 //
@@ -44,7 +49,10 @@ const maxCandidateAge = 24 * time.Hour
 // the same relays in the same order. Each relay keeps the first candidate, and a device continues with the one that it
 // finds, so all agree if any relay answers all. If none answers, the device is offline and must not move, unless
 // the new list has only stock relays: the change then merges like any concurrent one.
-func (c *Service) AgreeOnReplacement(ctx context.Context, previous *account.State, changed *announce.Account, replaced profile.Address) (isTaken bool, err error) {
+//
+// The device of a candidate may have crashed, and its target may have died since. So no device adopts a candidate that
+// fails probe. It returns an error, or replaces the candidate once that is timing.OutageThreshold old.
+func (c *Service) AgreeOnReplacement(ctx context.Context, previous *account.State, changed *announce.Account, replaced profile.Address, probe AddressProbe) (isTaken bool, err error) {
 	if !previous.HasSiblings() {
 		return false, nil
 	}
@@ -60,10 +68,27 @@ func (c *Service) AgreeOnReplacement(ctx context.Context, previous *account.Stat
 	if err != nil {
 		return false, err
 	}
+	probeErrors := map[uint64]error{candidate.Sequence: nil}
+	probeCandidate := func(other record.Record) error {
+		if _, isProbed := probeErrors[other.Sequence]; !isProbed {
+			state := keys.open("", &other).State
+			added := slices.DeleteFunc(state.ListAddresses(), func(own profile.Address) bool { return slices.Contains(previous.ListAddresses(), own) })
+			if len(added) == 0 {
+				added = state.ListAddresses()
+			}
+			probeErrors[other.Sequence] = probe(ctx, state, added...)
+		}
+		return probeErrors[other.Sequence]
+	}
+	ownSequence := candidate.Sequence
+	isAbandoned := func(other record.Record) bool {
+		age := time.Duration(int64(ownSequence)-int64(other.Sequence)) * time.Millisecond
+		return age >= maxCandidateAge || age >= timing.OutageThreshold && probeCandidate(other) != nil
+	}
 	isOffline := len(changed.State.ListFlaggedAddresses()) > 0
 	for _, host := range hosts {
 		var hasAnswered bool
-		candidate, hasAnswered = c.offerCandidate(ctx, changed, host, keys, candidate)
+		candidate, hasAnswered = c.offerCandidate(ctx, changed, host, keys, candidate, isAbandoned)
 		isOffline = isOffline && !hasAnswered
 	}
 	if isOffline {
@@ -73,6 +98,9 @@ func (c *Service) AgreeOnReplacement(ctx context.Context, previous *account.Stat
 	if winner.Err != nil || changed.State.Includes(&account.State{Changes: winner.State.Changes}) {
 		return false, winner.Err
 	}
+	if err := probeCandidate(candidate); err != nil {
+		return false, profile.RelayFailure{Err: fmt.Errorf("check the address that another device has chosen: %w", err)}
+	}
 	return true, c.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
 		announce.ApplyStateMail(a, winner.State, now)
 		tx.NotifyWatcher()
@@ -80,8 +108,10 @@ func (c *Service) AgreeOnReplacement(ctx context.Context, previous *account.Stat
 	})
 }
 
-// offerCandidate stores offered on host unless that has a current candidate, which it then returns. Otherwise it returns offered.
-func (c *Service) offerCandidate(ctx context.Context, a *announce.Account, host string, keys accountRecord, offered record.Record) (_ record.Record, hasAnswered bool) {
+// offerCandidate stores offered on host unless that has a candidate that is not abandoned, which it then returns. Otherwise it returns offered.
+func (c *Service) offerCandidate(ctx context.Context, a *announce.Account, host string, keys accountRecord, offered record.Record,
+	isAbandoned func(record.Record) bool,
+) (_ record.Record, hasAnswered bool) {
 	operation := api.RecordOperation{Relay: host, Key: keys.signer.Key(), IfSequence: new(uint64), Write: &offered}
 	for range maxSwapAttempts {
 		// A new proxy also asks an own relay that has timed out.
@@ -92,7 +122,7 @@ func (c *Service) offerCandidate(ctx context.Context, a *announce.Account, host 
 			return offered, true
 		}
 		stored := *results[0].Record
-		if stored.Sequence+uint64(maxCandidateAge.Milliseconds()) > offered.Sequence {
+		if stored.Sequence >= offered.Sequence || !isAbandoned(stored) {
 			return stored, true
 		}
 		operation.IfSequence = &stored.Sequence

@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/record"
 )
@@ -27,8 +28,9 @@ var (
 
 // recordSync is one round of merging the account record. It sends one request for all
 // copies through the preferred relay. If that fails or is slow, each remaining
-// copy gets its own request through each own relay in turn, and a direct read,
-// so that no unresponsive relay delays the result of another.
+// copy gets its own request through each own relay in turn, so that no unresponsive
+// relay delays the result of another. A direct read shows the device's IP address, so it
+// follows only the failure of all own relays, which no record relay can cause.
 type recordSync struct {
 	proxy   *RecordProxy
 	keys    accountRecord
@@ -44,6 +46,8 @@ type recordSync struct {
 	// failed has the own relays that did not answer, and ended those with a
 	// finished goroutine.
 	failed, ended map[profile.Address]bool
+	// hasAnswer is true once an own relay has answered.
+	hasAnswer bool
 }
 
 // syncReport is the result of one copy, or the end of a goroutine.
@@ -82,7 +86,7 @@ func (p *RecordProxy) mergeCopies(ctx context.Context, a *announce.Account, host
 	for isHedgeDue, hasReadDirectly := false, false; len(s.listUnresolved()) > 0; {
 		if isHedgeDue || s.runningCount == 0 {
 			waiting = s.startNextRelay(ctx, waiting)
-			if !hasReadDirectly && !p.isFallback && (s.runningCount == 0 || !p.hasSignedUp) {
+			if !hasReadDirectly && !p.isFallback && s.hasLostOwnRelays() {
 				s.startDirectReads(ctx)
 				hasReadDirectly = true
 			}
@@ -110,6 +114,17 @@ func (p *RecordProxy) mergeCopies(ctx context.Context, a *announce.Account, host
 	return s.listResults(false), nil
 }
 
+// hasLostOwnRelays reports whether no own relay has answered, and each has failed in this round or at its last login.
+func (s *recordSync) hasLostOwnRelays() bool {
+	if s.hasAnswer || s.runningCount == 0 || s.proxy.hasSignedUp {
+		return !s.hasAnswer && s.runningCount == 0
+	}
+	ownRelays, err := profile.Read(s.proxy.client.Profile, (*store.Tx).LoadOwnRelays)
+	return err == nil && !slices.ContainsFunc(s.account.State.ListAddresses(), func(own profile.Address) bool {
+		return !s.failed[own] && ownRelays.IsWorking(own)
+	})
+}
+
 // applyReport reports whether a relay has failed for the first time.
 func (s *recordSync) applyReport(report syncReport) (hasFailed bool) {
 	if report.isLast {
@@ -122,6 +137,7 @@ func (s *recordSync) applyReport(report syncReport) (hasFailed bool) {
 		return hasFailed
 	}
 	host := report.result.Host
+	s.hasAnswer = s.hasAnswer || report.relay != ""
 	if report.result.Err == nil && report.relay != "" && report.relay.Domain() != host {
 		s.proxy.connected[report.relay], s.proxy.preferred = true, report.relay
 	}
@@ -214,10 +230,12 @@ func (s *recordSync) startMerge(ctx context.Context, login api.Credentials, host
 func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, hosts []string, report func(announce.CopyResult)) (relayErr, localErr error) {
 	state := s.account.State.Clone()
 	digest := state.Digest()
+	// The device may have been removed since it saved a change offline, and some copies may not show that.
+	readsFirst := state.HasSiblings() && s.account.Progress.UnverifiedChange != "" || s.proxy.client.IsDeviceRemoved(state)
 	var operations []api.RecordOperation
 	for _, host := range hosts {
 		operation := api.RecordOperation{Relay: host, Key: s.getKeys(host).signer.Key()}
-		if known := s.account.Progress.Copies[host]; known.Digest != digest && s.account.NeedsAccountRecord() {
+		if known := s.account.Progress.Copies[host]; known.Digest != digest && s.account.NeedsAccountRecord() && !readsFirst {
 			operation.IfSequence = &known.Sequence
 		} else if known.Digest == digest {
 			operation.KnownSequence = known.Sequence
@@ -237,6 +255,7 @@ func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, host
 		}
 		s.proxy.attached.confirm(attached, response.results[len(operations):])
 		var repeated []api.RecordOperation
+		changeCounts := map[string]int{}
 		for index, result := range response.results[:len(operations)] {
 			operation := operations[index]
 			outcome := announce.CopyResult{Host: operation.Relay}
@@ -253,13 +272,20 @@ func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, host
 					// What was read stays useful if the write fails or is slow.
 					report(announce.CopyResult{Host: operation.Relay, State: outcome.State, Err: errRecordNotWritten})
 					state.Merge(outcome.State)
+					changeCounts[operation.Relay] = len(outcome.State.Changes)
 					repeated = append(repeated, api.RecordOperation{Relay: operation.Relay, Key: operation.Key, IfSequence: &outcome.Sequence})
 					continue
 				}
 			}
 			report(outcome)
 		}
-		operations = repeated
+		operations = slices.DeleteFunc(repeated, func(operation api.RecordOperation) bool {
+			isWithheld := changeCounts[operation.Relay] < len(state.Changes) && s.proxy.client.IsDeviceRemoved(state)
+			if isWithheld {
+				report(announce.CopyResult{Host: operation.Relay, State: state.Clone(), Err: errRemovedDevice})
+			}
+			return isWithheld
+		})
 	}
 	for _, operation := range operations {
 		report(announce.CopyResult{Host: operation.Relay, State: state, Err: errRecordContended})
