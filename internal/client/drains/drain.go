@@ -316,6 +316,11 @@ func (c *Service) RepeatDrain(ctx context.Context, owner profile.Address) error 
 	if !found || !a.Progress.Drains[owner].IsAsserted(asked.Goal) {
 		return nil
 	}
+	if asked.Drain.Failure.Reason != "" {
+		if mayPublish, err := c.Records.MayPublishChange(ctx); !mayPublish {
+			return err
+		}
+	}
 	status, requestErr := c.sendRequest(ctx, asked)
 	return c.Records.UpdateAccount(context.WithoutCancel(ctx), func(tx *store.Tx, a *announce.Account, now time.Time) (err error) {
 		editDrain(a, owner, func(drain *ledger.Drain) {
