@@ -80,6 +80,7 @@ func (k *KeySelector) isPublished(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, recordCheckTimeout)
 	defer cancel()
 	name, _ := k.Signer.ed25519.GetRecord()
-	key, err := lookupKey(ctx, name, k.LookupTXT)
-	return err == nil && key["k"] == "ed25519" && key["p"] == base64.StdEncoding.EncodeToString(k.Signer.ed25519.publicKey)
+	// Relays of earlier releases try only one record, and their order is arbitrary.
+	keys, err := lookupKeys(ctx, name, k.LookupTXT)
+	return err == nil && len(keys) == 1 && keys[0]["k"] == "ed25519" && keys[0]["p"] == base64.StdEncoding.EncodeToString(k.Signer.ed25519.publicKey)
 }

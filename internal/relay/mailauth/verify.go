@@ -109,16 +109,20 @@ func (h Header) verifySignature(ctx context.Context, fields []field, signature f
 	case identity != "" && identity != domain && !strings.HasSuffix(identity, "."+domain):
 		return errors.New("its identity is in another domain")
 	}
-	key, err := lookupKey(ctx, strings.ToLower(tags["s"])+"._domainkey."+domain, lookupTXT)
+	keys, err := lookupKeys(ctx, strings.ToLower(tags["s"])+"._domainkey."+domain, lookupTXT)
 	if err != nil {
 		return err
 	}
-	if identity != "" && identity != domain && key.hasListItem("t", "s") {
-		return errors.New("its key permits no identity in a subdomain")
-	}
 	// The header comes first, so that only the key's owner can have a body hashed.
 	digest := hashFields(fields, signedNames, signature, headerForm == "relaxed")
-	if err := verifyDigest(key, keyType, digest, tags.decodeBase64("b")); err != nil {
+	for _, key := range keys {
+		if identity != "" && identity != domain && key.hasListItem("t", "s") {
+			err = errors.New("its key permits no identity in a subdomain")
+		} else if err = verifyDigest(key, keyType, digest, tags.decodeBase64("b")); err == nil {
+			break
+		}
+	}
+	if err != nil {
 		return err
 	}
 	bodyDigest := sha256.New()
@@ -131,8 +135,11 @@ func (h Header) verifySignature(ctx context.Context, fields []field, signature f
 	return nil
 }
 
-// lookupKey returns the first usable key record (RFC 6376 section 3.6.1).
-func lookupKey(ctx context.Context, name string, lookupTXT LookupTXT) (tagList, error) {
+// maxKeyRecordCount is the number of records of one selector that stock relays try.
+const maxKeyRecordCount = 3
+
+// lookupKeys returns up to maxKeyRecordCount usable key records (RFC 6376 section 3.6.1), and at least one.
+func lookupKeys(ctx context.Context, name string, lookupTXT LookupTXT) (keys []tagList, _ error) {
 	records, err := lookupTXT(ctx, name)
 	if dnsError, isDNS := errors.AsType[*net.DNSError](err); err != nil && (!isDNS || !dnsError.IsNotFound) {
 		return nil, ErrKeyUnavailable
@@ -143,10 +150,13 @@ func lookupKey(ctx context.Context, name string, lookupTXT LookupTXT) (tagList, 
 		if err == nil && key["p"] != "" && (key["v"] == "" || key["v"] == "DKIM1") &&
 			(key["h"] == "" || key.hasListItem("h", "sha256")) &&
 			(key["s"] == "" || key.hasListItem("s", "*") || key.hasListItem("s", "email")) {
-			return key, nil
+			keys = append(keys, key)
 		}
 	}
-	return nil, errors.New("no key is published for its selector")
+	if len(keys) == 0 {
+		return nil, errors.New("no key is published for its selector")
+	}
+	return keys[:min(len(keys), maxKeyRecordCount)], nil
 }
 
 func verifyDigest(key tagList, keyType string, digest, signature []byte) error {

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -70,6 +71,20 @@ func TestSignaturesOfAnotherImplementationVerifyInEveryForm(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestStaleKeyRecordsDoNotHideTheCurrentOne(t *testing.T) {
+	signer := createSigner(t, "origin.test")
+	signed, stale := signMessage(t, signer, sampleMessage), "k=ed25519; p="+base64.StdEncoding.EncodeToString(make([]byte, ed25519.PublicKeySize))
+	for staleCount := range maxKeyRecordCount + 1 {
+		err := Verify(t.Context(), []byte(signed), "origin.test", func(ctx context.Context, name string) ([]string, error) {
+			records, err := createLookup(signer)(ctx, name)
+			return append(slices.Repeat([]string{stale}, staleCount), records...), err
+		})
+		if isExpected := staleCount < maxKeyRecordCount; (err == nil) != isExpected {
+			t.Errorf("after %d stale records Verify returned %v, expected success: %t", staleCount, err, isExpected)
+		}
+	}
 }
 
 func TestReadErrorIsNoVerdictOnTheMessage(t *testing.T) {
