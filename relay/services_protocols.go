@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -79,6 +80,13 @@ func addMailProtocols(config *tls.Config) *tls.Config {
 func (s *Server) buildAPIHandler(set *services) *httpd.Handler {
 	options := s.buildDeliveriesOptions(set)
 	options.FindHeld = set.holder.FindDeliveries
+	options.GetSizeLimit = func(ctx context.Context, domain string) (int64, error) {
+		if domain == s.config.Domain {
+			return s.config.Limits.MessageBytes, nil
+		}
+		info, err := api.NewClient(set.peers).GetInfo(ctx, domain)
+		return info.Limits.MessageSize, err
+	}
 	set.routes = append(set.routes, httpd.DeliveriesAPI{
 		Deliveries: deliveries.New(options),
 		Store:      s.store, Mailboxes: set.mailboxes, Gate: set.gate, Clock: s.options.Clock,
@@ -101,6 +109,7 @@ func (s *Server) buildHTTPHandler(set *services, apiHandler *httpd.Handler) http
 	s.addIrohRoutes(mux)
 	mux.Handle("/", s.buildWebsite(set))
 	mux.HandleFunc("POST "+federation.PathMXDeliv, set.receiver.ServeMXDeliv)
+	mux.HandleFunc("POST "+federation.PathQuery, set.receiver.ServeQuery)
 	set.peers.Handle(peer.KindRecords, set.records.ServePeer)
 	set.peers.Handle(peer.KindRecordChanges, set.records.ServePoll)
 	return mux

@@ -88,7 +88,7 @@ const (
 	DomainUnknown DomainState = ""
 	// DomainUp is a relay that answers queries.
 	DomainUp DomainState = "up"
-	// DomainUnlinked is a Vostok relay that takes mail but no queries, because there is no link to it.
+	// DomainUnlinked is a Vostok relay that takes mail but no queries, such as one of an earlier release.
 	DomainUnlinked DomainState = "unlinked"
 	// DomainForeign is any other mail server, such as a stock relay.
 	DomainForeign DomainState = "foreign"
@@ -155,6 +155,8 @@ type DeliveryAnswer struct {
 	Cause    DeliveryCause `json:"cause,omitempty"`
 	// Reason is the last negative reply of the destination, for display.
 	Reason string `json:"reason,omitempty"`
+	// SizeLimit is, with CauseTooLarge, the destination's present limit in bytes, or 0 if that is unknown.
+	SizeLimit int64 `json:"size_limit,omitempty"`
 	// RetryAfter is set for DeliveryRetryAfter.
 	RetryAfter Duration `json:"retry_after,omitempty"`
 }

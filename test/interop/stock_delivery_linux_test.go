@@ -2,8 +2,10 @@ package interop
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -92,4 +94,25 @@ func TestSenderOnAStockRelayShowsNoConfirmationAndStopsItsLookups(t *testing.T) 
 	if alice.syncAfter(time.Hour); lookupCount.Load() > 0 {
 		t.Errorf("the next sync has made %d lookups, expected none", lookupCount.Load())
 	}
+}
+
+func TestMoveOffAStockRelayRepeatsChatThatWasLostThere(t *testing.T) {
+	t.Parallel()
+	n := startMixedNetwork(t)
+	alice, bob := newVostokUser(t, n.Network, 0, "Alice"), newVostokUserOn(t, n.Network, stockDomain, "Bob")
+	alice.sendText(alice.importCard(bob.exportCard()), "1")
+	alice.syncUntilDelivered()
+	addresses, err := bob.ListAddresses()
+	require.NoError(t, err)
+	n.waitForStockMail(addresses[0], 1)
+	paths, err := n.stock.ListMailFiles(addresses[0])
+	require.NoError(t, errors.Join(err, os.Remove(paths[0])))
+	n.Clock().Jump(48 * time.Hour)
+	bob.moveNow(1)
+	alice.importCard(bob.exportCard())
+	n.WaitUntil("the message has arrived", func() bool {
+		alice.syncAfter(time.Minute)
+		require.NoError(t, bob.Sync(t.Context()))
+		return len(bob.listTexts()) == 1
+	})
 }

@@ -46,7 +46,12 @@ type IncomingMail struct {
 // needsSecondDecoding reports whether the mail must be decoded again by itself, with
 // the full size limit and the keys that earlier mail has brought.
 func (m *IncomingMail) needsSecondDecoding() bool {
-	return errors.Is(m.Err, pgpmime.ErrTooLarge) || m.needsPassword() || (m.Received != nil && errors.Is(m.Received.SignatureError, pgpmime.ErrUnknownSigner))
+	return errors.Is(m.Err, pgpmime.ErrTooLarge) || m.needsPassword() || m.isUnverifiedReceipt() || (m.Received != nil && errors.Is(m.Received.SignatureError, pgpmime.ErrUnknownSigner))
+}
+
+// isUnverifiedReceipt reports whether the mail is a read receipt that does not carry the key of its signer.
+func (m *IncomingMail) isUnverifiedReceipt() bool {
+	return m.Received != nil && m.Received.Sender == nil && len(m.Received.ListReadMessageIDs()) > 0
 }
 
 func (m *IncomingMail) needsPassword() bool {
@@ -105,6 +110,7 @@ func (c *Service) decodeMail(message fetch.Message, options pgpmime.DecryptOptio
 	if incoming.Err = message.Err; incoming.Err != nil || message.IsCopy {
 		return incoming
 	}
+	options.VerifiesReports = true // A read receipt closes a delivery.
 	if incoming.Received, incoming.Err = pgpmime.DecryptWithOptions(c.Identity, message.Raw, options); incoming.Err == nil {
 		limitText(&incoming.Received.Message, max(maxTextExpansion*len(message.Raw), sharedAllowance))
 	}

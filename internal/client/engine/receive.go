@@ -119,7 +119,7 @@ func (c *Client) applyContent(tx *store.Tx, mailbox profile.Address, incoming *c
 		return nil
 	}
 	if incoming.Report != nil {
-		return cmp.Or(c.Outgoing.ApplyReport(tx, *incoming.Report), c.Moves.ApplyReport(tx, *incoming.Report))
+		return cmp.Or(c.Outgoing.ApplyReport(tx, *incoming.Report), c.Moves.ApplyReport(tx, *incoming.Report), c.Siblings.ApplyReport(tx, *incoming.Report))
 	}
 	if incoming.Received == nil {
 		return nil
@@ -128,12 +128,15 @@ func (c *Client) applyContent(tx *store.Tx, mailbox profile.Address, incoming *c
 	if isKeyRequest, err := c.Chat.ApplyKeyRequest(tx, received); isKeyRequest {
 		return err
 	}
-	if received.Certificate != nil && (received.Sender == nil || received.Sender.Fingerprint() != received.Certificate.Fingerprint()) {
+	if received.Certificate != nil && (received.Kind != pgpmime.KindChat || received.Sender.Fingerprint() != received.Certificate.Fingerprint()) {
 		if _, err := c.Contacts.MergeCertificate(tx, received.Certificate, types.SourceUpdate, nil); err != nil {
 			return err
 		}
 	}
-	if err := chat.CheckSignature(tx, incoming); err != nil || incoming.Err != nil || received.Kind != pgpmime.KindChat {
+	if err := chat.CheckSignature(tx, incoming); err != nil || incoming.Err != nil {
+		return err
+	}
+	if err := c.Outgoing.ApplyConfirmations(tx, received); err != nil || received.Kind != pgpmime.KindChat {
 		return err
 	}
 	if received.Sender.Fingerprint() == c.Fingerprint() {

@@ -16,7 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client/types"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/testnet"
 	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
@@ -49,7 +52,7 @@ func (l switchingListener) Accept() (net.Conn, error) {
 }
 
 // startChatBehindProxies puts a proxy in front of each HTTPS port. setLinks says whether it passes TLS through.
-func startChatBehindProxies(t *testing.T, hasLinks bool) (alice, bob *testDevice, setLinks func(bool)) {
+func startChatBehindProxies(t *testing.T, hasLinks bool, hiddenPaths ...string) (alice, bob *testDevice, setLinks func(bool)) {
 	t.Parallel()
 	var terminatesTLS atomic.Bool
 	terminatesTLS.Store(!hasLinks)
@@ -67,7 +70,12 @@ func startChatBehindProxies(t *testing.T, hasLinks bool) (alice, bob *testDevice
 			require.NoError(t, err)
 			proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "https", Host: relay.Domain})
 			proxy.Transport, proxy.ErrorLog = backends.NewHTTPTransport(), log.New(io.Discard, "", 0)
-			front := &http.Server{Handler: proxy, ErrorLog: proxy.ErrorLog, ReadHeaderTimeout: time.Minute}
+			handler := http.NewServeMux()
+			handler.Handle("/", proxy)
+			for _, path := range hiddenPaths {
+				handler.Handle(path, http.NotFoundHandler())
+			}
+			front := &http.Server{Handler: handler, ErrorLog: proxy.ErrorLog, ReadHeaderTimeout: time.Minute}
 			backend := &net.TCPAddr{IP: net.ParseIP(relay.Host), Port: relay.HTTPSPort}
 			listener := tls.NewListener(switchingListener{socket, backend.String(), &terminatesTLS}, &tls.Config{Certificates: []tls.Certificate{certificate}})
 			go func() { _ = front.Serve(listener) }()
@@ -125,10 +133,18 @@ func TestLossOfTheLinkCausesNoResend(t *testing.T) {
 }
 
 func TestHandoverToAnUnlinkedRelayIsCheckedOnceThereIsALink(t *testing.T) {
-	alice, bob, setLinks := startChatBehindProxies(t, false)
+	alice, bob, setLinks := startChatBehindProxies(t, false, federation.PathQuery)
 	rollBack := snapshotRelayDisk(t, alice.relays, 1)
-	alice.sendText(bob, "1", types.MessageStateSubmitted)
-	alice.syncUntilDelivery(types.DeliveryDelivered)
+	sent := alice.sendAndGetMessage(types.Draft{Contact: bob.Fingerprint(), Text: "1"})
+	alice.relays.WaitUntil("the message is handed over", func() bool {
+		syncDevices(alice)
+		delivery, err := profile.Read(alice.Profile, func(tx *store.Tx) (store.Delivery, error) {
+			delivery, _, err := tx.GetDelivery(store.DeliveryKey{Message: sent.ID, Contact: bob.Fingerprint()})
+			return delivery, err
+		})
+		return err == nil && delivery.Receipt.IsHandover()
+	})
+	alice.syncUntilDelivery(types.DeliveryUnconfirmed)
 	rollBack()
 	setLinks(true)
 	alice.relays.WaitUntil("the lost message has arrived", func() bool {
@@ -136,4 +152,27 @@ func TestHandoverToAnUnlinkedRelayIsCheckedOnceThereIsALink(t *testing.T) {
 		syncDevices(bob)
 		return len(bob.listInbox()) == 1
 	})
+}
+
+func TestLossAtARelayWithoutALinkIsRepeated(t *testing.T) {
+	alice, bob, _ := startChatBehindProxies(t, false)
+	rollBack := snapshotRelayDisk(t, alice.relays, 1)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
+	rollBack()
+	alice.relays.WaitUntil("the lost message has arrived", func() bool {
+		alice.relays.Clock().Jump(time.Minute)
+		syncDevices(alice, bob)
+		return len(bob.listInbox()) == 1
+	})
+}
+
+func TestFirstLinkRepeatsNoEarlierChat(t *testing.T) {
+	alice, bob, setLinks := startChatBehindProxies(t, false)
+	alice.sendText(bob, "1", types.MessageStateSubmitted)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
+	setLinks(true)
+	alice.sendText(bob, "2", types.MessageStateSubmitted)
+	alice.syncUntilDelivery(types.DeliveryDelivered)
+	alice.expectSubmissionCount(2)
 }

@@ -3,7 +3,8 @@
 // fetched at a former address needs no resend. Start at [Reconcile].
 //
 // Only what a relay has in its index is uploaded. An ID that just some devices have would
-// suppress the copy for the others.
+// suppress the copy for the others. A stock relay has no index, so after a move off one, the device
+// uploads IDs that it derives from its own messages.
 package fetchedids
 
 import (
@@ -153,6 +154,13 @@ func upload(ctx context.Context, c *profile.Profile, current snapshot, target st
 	before := current.getState(target.Address)
 	batches, err := profile.Read(c, func(tx *store.Tx) (missing []batch, _ error) {
 		for source := range revisions {
+			if current.state[source] == nil {
+				received, err := current.buildReceivedBatch(tx, c.Fingerprint())
+				if missing = append(missing, received); err != nil {
+					return nil, err
+				}
+				continue
+			}
 			batches, err := loadBatches(tx, source, current.now)
 			if err != nil {
 				return nil, err

@@ -112,6 +112,11 @@ func (s snapshot) planUpload(target store.Mailbox) map[address.Address]int {
 			revisions[source] = stored.Revision
 		}
 	}
+	for _, source := range s.mailboxes {
+		if source.Draining && s.state[source.Address] == nil && uploads[source.Address] == 0 {
+			revisions[source.Address] = 1 // See buildReceivedBatch.
+		}
+	}
 	return revisions
 }
 

@@ -28,7 +28,7 @@ func (d *decider) applyAnswers() {
 	d.Query = Query{At: now, Count: count, Digest: digest}
 	d.input.IsForced = false
 	switch evidence := d.findEvidence(); {
-	case d.hasStatus(api.DeliveryFetched):
+	case d.hasStatus(api.DeliveryFetched), d.hasFormerStatus(api.DeliveryFetched):
 		d.closeDelivery()
 	case evidence.IsHandover():
 		d.RecordReceipt(evidence, now)
@@ -36,16 +36,20 @@ func (d *decider) applyAnswers() {
 		d.IsAssumed, d.AwaitsLink = !d.hasStatus(api.DeliveryHandedOver), listed.IsFlagged && d.getReceiptDomainState() == api.DomainUnlinked
 		d.decideHandover()
 	case evidence.Address != "":
-		if d.RecordReceipt(evidence, now); d.isRecheckDue() {
+		previous := d.Receipt
+		d.RecordReceipt(evidence, now)
+		if d.recordCopies(previous); d.isRecheckDue() {
 			d.CheckedAt, d.RecheckCount, d.NeedsLookup = now, d.RecheckCount+1, true
 		}
-		if d.Reason, d.IsAssumed = "", false; d.hasValidReceipt() {
+		if d.Reason, d.IsAssumed = "", false; d.hasValidReceipt() && !d.needsCopyQuery() {
 			d.waitForRecheck()
 		} else {
-			d.scheduleQuery() // The lineage is older or newer than the answer.
+			d.scheduleQuery() // The lineage is older or newer than the answer, or the receipt is for the last copy.
 		}
-	case d.hasStatus(api.DeliveryAbsent) && d.wasFetchedBeforeMove():
+	case d.hasStatus(api.DeliveryAbsent) && d.isAssumedFetched():
 		d.closeDelivery()
+	case d.mayBeFetchedAtFormerAddress():
+		d.waitForFormerRelay()
 	case d.Receipt.Address == "" || d.hasVostokAnswer():
 		d.applyNegativeAnswers()
 	case d.input.OwnRelays.HasFailingRoute():
@@ -55,20 +59,6 @@ func (d *decider) applyAnswers() {
 		d.RecordReceipt(Receipt{Address: d.Receipt.Address, SentAt: d.Receipt.SentAt}, now)
 		d.decideHandover()
 	}
-}
-
-// wasFetchedBeforeMove reports whether the recipient has left a relay that still runs, long after it took the delivery. They were
-// online to move, and so have fetched it. That decides only if no index of fetched IDs can have moved with them.
-// The margin must also have passed on the device's own clock, so a list that is dated too late closes nothing by itself.
-func (d *decider) wasFetchedBeforeMove() bool {
-	former, isListed := d.findListed(d.Receipt.Address)
-	if former.Address == "" || isListed || !d.CheckedAt.Add(moveMargin).Before(d.input.ListedAt) || !d.CheckedAt.Add(moveMargin).Before(d.input.Now) {
-		return false
-	}
-	if d.Receipt.IsHandover() {
-		return d.input.Domains[former.Address.Domain()].State != api.DomainUnknown && !d.input.Domains.isUnreachable(former)
-	}
-	return d.input.Domains.IsReceiptValid(d.Receipt) && !slices.ContainsFunc(d.input.Addresses, func(listed ListedAddress) bool { return listed.IsFlagged })
 }
 
 func (d *decider) hasAnswer(matches func(Answer) bool) bool {
@@ -186,7 +176,7 @@ func (d *decider) applyAddressAnswers(to address.Address) (absentVia []address.A
 			// The queue of a relay that cannot reach the domain does not hold back one that can.
 			waits, isWaiting = append(waits, answer), isWaiting || answer.DomainState != api.DomainDown && answer.Cause != api.CauseDomainDown
 		}
-		if answer.Cause == api.CauseRefused || answer.Cause == api.CauseTooLarge {
+		if answer.Cause == api.CauseRefused || answer.Cause == api.CauseTooLarge || answer.Cause == api.CauseNoMailbox && answer.Reason != "" {
 			d.editTarget(to, func(target *Target) {
 				if target.setRefusal(answer.Reason); answer.Cause == api.CauseTooLarge {
 					target.Problem = ProblemTooLarge
@@ -246,7 +236,7 @@ func (d *decider) mayBeForwarded(to address.Address, routes map[address.Address]
 // planResend adds the address to, which lacks the delivery according to the relays absentVia, to Resend if that is due.
 func (d *decider) planResend(to address.Address, absentVia []address.Address) {
 	target := d.GetTarget(to)
-	if target.Problem == ProblemTooLarge || target.Count >= MaxSubmissionCount || d.waitUntil(d.computeResendTime(target)) {
+	if target.Problem == ProblemTooLarge && !d.mayFitNow(target) || target.Count >= MaxSubmissionCount || d.waitUntil(d.computeResendTime(target)) {
 		return
 	}
 	// The refusal may be that of the user's own relay, so their relays take turns.

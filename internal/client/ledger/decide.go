@@ -10,7 +10,6 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/timing"
 )
 
 const (
@@ -24,8 +23,8 @@ const (
 	MaxSubmissionCount = 38
 	// ReportDelay is the time within which a stock relay reports (RFC 3464) on a message that it cannot deliver.
 	ReportDelay = 10 * time.Minute
-	// moveMargin is the tolerated error of the two clocks that order a receipt and a move.
-	moveMargin = day
+	// dailyRecheckCount is the number of daily rechecks for Input.MayShowRepeats, after which the usual intervals follow.
+	dailyRecheckCount = 30
 	// MaxChatReviewDelay exceeds the time from a decision on chat to its ReviewAt.
 	MaxChatReviewDelay = 60 * day
 
@@ -68,8 +67,14 @@ type Input struct {
 	// Drained has the recipient's former addresses that are known to have got the delivery. Each forwards it to every
 	// later list, wherever the receipt is from.
 	Drained []address.Address
-	// ListedAt is the date of that list on the recipient's clock. With the zero value, only an answer closes a delivery after a move.
+	// ListedAt is the date of that list on the recipient's clock. With the zero value, only an answer about a listed address closes a delivery after a move.
 	ListedAt time.Time
+	// WrittenAt is the date of a chat message, and zero for an update.
+	WrittenAt time.Time
+	// Size is a lower bound of the size of the mail, in bytes.
+	Size int64
+	// MayShowRepeats is true if the recipient may use Delta Chat, which shows a deleted message again if that is repeated after two days.
+	MayShowRepeats bool
 
 	OwnRelays OwnRelays
 	Domains   Domains
@@ -84,6 +89,8 @@ type Decision struct {
 	Delivery
 	// NeedsQuery asks for a query at every listed address, and then for another Decide with the answers.
 	NeedsQuery bool
+	// FormerAddress, unless empty, is an unlisted address that the query asks about too.
+	FormerAddress address.Address
 	// SendTo has the addresses to submit to now, preferably through Via. It is
 	// repeated until the caller records the result in Delivery.
 	SendTo []address.Address
@@ -107,9 +114,9 @@ func Decide(delivery Delivery, input Input) Decision {
 	case d.State == StateClosed:
 	case input.IsExcluded:
 		d.decideCancellation()
-	case d.hasValidReceipt() && !d.isRecheckDue() && len(d.Resend.To) == 0:
+	case d.hasValidReceipt() && !d.isRecheckDue() && len(d.Resend.To) == 0 && !d.needsCopyQuery():
 		d.waitForRecheck()
-	case d.Receipt.IsHandover() && d.isReachable(d.Receipt.Address) && !input.Domains.mayHaveLost(d.Receipt, d.estimateArrival()) && (!d.AwaitsLink || d.getReceiptDomainState() != api.DomainUp):
+	case d.hasValidHandover():
 		d.decideHandover()
 	case input.Key == KeyMissing:
 		d.State, d.Reason = StatePending, "the recipient's key has not arrived"
@@ -121,8 +128,13 @@ func Decide(delivery Delivery, input Input) Decision {
 		d.decideSubmission()
 	case d.hasAnswers():
 		d.applyAnswers()
+	case d.isWaitingForFormerRelay():
+		d.waitForFormerRelay()
 	default:
 		d.scheduleQuery()
+	}
+	if d.NeedsQuery {
+		d.FormerAddress = d.findFormerAddress()
 	}
 	return d.Decision
 }
@@ -156,15 +168,6 @@ func (d *decider) hasReachableAddress() bool {
 
 func (d *decider) hasValidReceipt() bool {
 	return d.isListed(d.Receipt.Address) && d.input.Domains.IsReceiptValid(d.Receipt)
-}
-
-// estimateArrival returns the Unix time by which mail without an ID was stored. CheckedAt is that of its confirmation
-// only for chat that has had no recheck; for an update it is that of the upgrade.
-func (d *decider) estimateArrival() int64 {
-	if d.input.IsUpdate || d.RecheckCount > 0 {
-		return d.Receipt.SentAt
-	}
-	return max(d.Receipt.SentAt, d.CheckedAt.Unix())
 }
 
 func (d *decider) getReceiptDomainState() api.DomainState {
@@ -204,6 +207,10 @@ func (d *decider) computeRecheckTime() time.Time {
 	if d.input.IsUpdate {
 		backoff = updateRecheckBackoff
 	}
+	// Only an early "fetched" prevents a repeat after the relay's death.
+	if d.input.MayShowRepeats && d.RecheckCount < dailyRecheckCount {
+		return d.computeDailyTime(d.CheckedAt, 0)
+	}
 	return d.computeDailyTime(d.CheckedAt, backoff.ComputeBound(d.RecheckCount))
 }
 
@@ -216,7 +223,8 @@ func (d *decider) waitForRecheck() {
 
 func (d *decider) closeDelivery() { d.Delivery = Delivery{State: StateClosed} }
 
-// decideCancellation asks once about a refused delivery, which another device may have completed. The refusal stays as Reason.
+// decideCancellation asks once about a refused delivery, which another device may have completed, and about one
+// whose receipt is no longer valid. The refusal stays as Reason.
 func (d *decider) decideCancellation() {
 	if d.State == StateCancelled {
 		return
@@ -225,13 +233,15 @@ func (d *decider) decideCancellation() {
 	if d.State == StateRefused {
 		refusal = cmp.Or(refusal, d.Reason)
 	}
-	mayHaveArrived := refusal != "" && !d.IsNew && len(d.input.Addresses) > 0
+	mayHaveArrived := (refusal != "" || d.Receipt.Address != "") && !d.IsNew && len(d.input.Addresses) > 0
 	switch d.Resend = (Resend{}); {
-	case d.Receipt.Address != "":
+	case d.hasValidReceipt(), d.hasValidHandover() && !d.IsAssumed && !d.IsUnverified:
 		d.closeDelivery()
 	case mayHaveArrived && !d.hasAnswers():
-		d.NeedsQuery = true
-	case mayHaveArrived && d.findEvidence() != Receipt{}:
+		if d.NeedsQuery = true; d.State == StateDelivered {
+			d.State = StatePending
+		}
+	case mayHaveArrived && d.findEvidence() != Receipt{} && !d.IsUnverified:
 		d.closeDelivery()
 	default:
 		d.State, d.Reason = StateCancelled, refusal
@@ -250,40 +260,25 @@ func (d *decider) findRefusal() (refusal string) {
 	return refusal
 }
 
-// decideHandover looks the recipient up after timing.HandoverTimeout, and closes a day later. A clock that was set back restarts the timer.
-func (d *decider) decideHandover() {
-	now := d.input.Now
-	d.State, d.Reason, d.Resend, d.CheckedAt = StateDelivered, "", Resend{}, clock.Earliest(d.CheckedAt, now)
-	switch {
-	case d.RecheckCount == 0 && d.waitUntil(d.computeDailyTime(d.CheckedAt, timing.HandoverTimeout)):
-	case d.RecheckCount == 0:
-		d.CheckedAt, d.RecheckCount, d.NeedsLookup, d.ReviewAt = now, 1, true, now.Add(day)
-	case !d.waitUntil(d.CheckedAt.Add(day)):
-		d.closeDelivery()
-	}
-}
-
 // decideSubmission avoids the routes that have refused the delivery for its size.
 func (d *decider) decideSubmission() {
 	d.Via = d.Resend.Via
 	if len(d.TooLargeFor) > 0 {
-		routes := d.input.OwnRelays.ListRoutes(d.Via)
-		index := slices.IndexFunc(routes, func(via address.Address) bool {
-			return d.input.OwnRelays.IsWorking(via) && !slices.Contains(d.TooLargeFor, via)
-		})
-		if index < 0 {
-			d.State, d.Reason, d.Via = StateRefused, cmp.Or(d.Reason, "too large for your relay"), ""
+		var found bool
+		if d.Via, found = d.selectRouteForSize(); !found {
+			d.State, d.Reason = StateRefused, cmp.Or(d.Reason, "too large for your relay")
 			return
 		}
-		d.Via = routes[index]
 	}
 	if d.SendTo = d.Resend.To; d.IsNew {
 		for _, listed := range d.input.Addresses {
 			d.SendTo = append(d.SendTo, listed.Address)
 		}
 	}
-	d.Reason = ""
-	d.deriveState()
+	if d.SizeRetry.Count == 0 { // A refusal for the size stays until a relay takes the delivery.
+		d.Reason = ""
+		d.deriveState()
+	}
 }
 
 // computeDigest stands for the inputs whose change may change an answer.

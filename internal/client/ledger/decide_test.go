@@ -54,11 +54,25 @@ func (s *scenario) submitDelivery() {
 // applyAnswers requires that a query is due, and answers it for the first listed address.
 func (s *scenario) applyAnswers(answers ...Answer) {
 	s.t.Helper()
+	s.applyAnswersByAddress(Answers{s.input.Addresses[0].Address: answers})
+}
+
+// applyAnswersAfterMove requires a query that includes the former address. The new one lacks the delivery.
+func (s *scenario) applyAnswersAfterMove(former Answer) {
+	s.t.Helper()
+	if actual := Decide(s.Delivery, s.input).FormerAddress; actual != old {
+		s.t.Fatalf("FormerAddress is %q, expected %q", actual, old)
+	}
+	s.applyAnswersByAddress(Answers{moved: {newAnswer(api.DeliveryAbsent, "")}, old: {former}})
+}
+
+func (s *scenario) applyAnswersByAddress(answers Answers) {
+	s.t.Helper()
 	if s.Decision = Decide(s.Delivery, s.input); !s.NeedsQuery {
 		s.t.Fatalf("no query is due: %+v", s.Decision)
 	}
 	input := s.input
-	input.Answers = Answers{input.Addresses[0].Address: answers}
+	input.Answers = answers
 	if s.Decision = Decide(s.Delivery, input); s.NeedsQuery {
 		s.t.Fatalf("the answers %+v cause another query at once", answers)
 	}
@@ -208,18 +222,28 @@ func TestDecide(t *testing.T) {
 			s.input.Drained, s.input.Domains["first.test"] = []address.Address{"bob@first.test"}, Domain{State: api.DomainDown}
 			s.applyAnswers(absent)
 		}, sentToNewAddress},
-		{"a move from a running stock relay closes an earlier handover", func(s *scenario) {
+		{"a move of Delta Chat from a running stock relay closes an earlier handover", func(s *scenario) {
+			s.input.MayShowRepeats = true
+			s.handOverDelivery()
+			s.moveRecipientAfter(2*day, false)
+			s.applyAnswers(absent)
+		}, outcome{state: StateClosed}},
+		{"a move of Vostok from a running stock relay repeats what the new relay does not know", func(s *scenario) {
 			s.handOverDelivery()
 			s.moveRecipientAfter(2*day, true)
 			s.applyAnswers(absent)
-		}, outcome{state: StateClosed}},
+			s.advanceClock(ForwardDelay)
+			s.applyAnswers(absent)
+		}, sentToNewAddress},
 		{"a move from a dead stock relay repeats an earlier handover", func(s *scenario) {
+			s.input.MayShowRepeats = true
 			s.handOverDelivery()
-			s.moveRecipientAfter(2*day, true)
+			s.moveRecipientAfter(2*day, false)
 			s.setState(old, api.DomainDown)
 			s.applyAnswers(absent)
 		}, sentToNewAddress},
 		{"a handover at the time of a move is repeated, however late the list arrives", func(s *scenario) {
+			s.input.MayShowRepeats = true
 			s.handOverDelivery()
 			s.moveRecipientAfter(time.Hour, false)
 			s.advanceClock(5 * day)
@@ -228,6 +252,7 @@ func TestDecide(t *testing.T) {
 			s.applyAnswers(absent)
 		}, sentToNewAddress},
 		{"a list from a fast clock closes no recent handover", func(s *scenario) {
+			s.input.MayShowRepeats = true
 			s.handOverDelivery()
 			s.moveRecipientAfter(time.Hour, false)
 			s.input.ListedAt = s.input.ListedAt.Add(3 * day)
@@ -235,10 +260,52 @@ func TestDecide(t *testing.T) {
 			s.advanceClock(ForwardDelay)
 			s.applyAnswers(absent)
 		}, sentToNewAddress},
-		{"a move without fetched IDs closes an earlier receipt", func(s *scenario) {
+		{"a move without fetched IDs closes what was fetched at the former relay", func(s *scenario) {
 			s.storeDelivery()
 			s.moveRecipientAfter(2*day, false)
-			s.applyAnswers(absent)
+			s.applyAnswersAfterMove(stored)
+			s.advanceClock(api.Week)
+			s.applyAnswersAfterMove(newAnswer(api.DeliveryFetched, ""))
+		}, outcome{state: StateClosed}},
+		{"a move without fetched IDs keeps the receipt until the former relay can report a fetch", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipientAfter(2*day, false)
+			s.applyAnswersAfterMove(stored)
+			s.decideAgain()
+		}, delivered},
+		{"a move without fetched IDs repeats what stays unfetched at the former relay", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipientAfter(2*day, false)
+			for _, delay := range []time.Duration{fetchReportDelay, ForwardDelay, 0} {
+				s.applyAnswersAfterMove(stored)
+				s.advanceClock(delay)
+			}
+		}, sentToNewAddress},
+		{"a move without fetched IDs repeats what was in a banned mailbox", func(s *scenario) {
+			s.storeDelivery()
+			s.moveRecipientAfter(2*day, false)
+			s.applyAnswersAfterMove(newAnswer(api.DeliveryWait, api.CauseNoMailbox))
+			s.advanceClock(ForwardDelay)
+			s.applyAnswersAfterMove(newAnswer(api.DeliveryWait, api.CauseNoMailbox))
+		}, sentToNewAddress},
+		{"a block closes a delivery with a valid receipt", func(s *scenario) { s.storeDelivery(); s.input.IsExcluded = true; s.decideAgain() }, outcome{state: StateClosed}},
+		{"a block cancels a delivery whose relay has died", func(s *scenario) {
+			s.storeDelivery()
+			s.setState(old, api.DomainDown)
+			s.input.IsExcluded = true
+			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseDomainDown))
+		}, outcome{state: StateCancelled}},
+		{"a bounce that follows a receipt does not fail the next outage", func(s *scenario) {
+			s.storeDelivery()
+			s.bounceDelivery("550 no")
+			s.setState(old, api.DomainDown)
+			s.decideAgain()
+		}, unreached},
+		{"a receipt for Delta Chat is rechecked daily", func(s *scenario) {
+			s.input.MayShowRepeats = true
+			s.storeDelivery()
+			s.advanceClock(day)
+			s.applyAnswers(newAnswer(api.DeliveryFetched, ""))
 		}, outcome{state: StateClosed}},
 		{"a move without fetched IDs closes no receipt that was rolled back", func(s *scenario) {
 			s.storeDelivery()

@@ -48,12 +48,20 @@ type Delivery struct {
 	Targets []Target `json:"targets,omitempty"`
 	// TooLargeFor has the user's addresses whose relays have refused it for its size.
 	TooLargeFor []address.Address `json:"too_large_for,omitempty"`
+	SizeRetry   SizeRetry         `json:"size_retry,omitzero"`
 
 	Receipt Receipt `json:"receipt,omitzero"`
 	// IsAssumed is true for a handover whose only evidence is that the user's stock relay has reported nothing.
 	IsAssumed bool `json:"is_assumed,omitempty"`
 	// AwaitsLink is true for a handover to a flagged address whose relay was unlinked. It is checked once that answers queries.
 	AwaitsLink bool `json:"awaits_link,omitempty"`
+	// IsUnverified is true for a handover of chat that the lineage of a Vostok relay has yet to confirm.
+	IsUnverified bool `json:"is_unverified,omitempty"`
+	// Copies has the positions at the recipient's other addresses. HasLostCopy is true once a relay has lost one of them.
+	Copies      []Receipt `json:"copies,omitempty"`
+	HasLostCopy bool      `json:"has_lost_copy,omitempty"`
+	// FormerStoredAt is when the relay of Receipt first answered "stored" after its address had left the list.
+	FormerStoredAt time.Time `json:"former_stored_at,omitzero"`
 	// CheckedAt is the time of the first receipt or of the last recheck.
 	CheckedAt    time.Time `json:"checked_at,omitzero"`
 	RecheckCount int       `json:"recheck_count,omitempty"`
@@ -113,6 +121,8 @@ type Target struct {
 	Problem Problem `json:"problem,omitempty"`
 	// Refusal is the text of the last refusal. It stays through further submissions, until one arrives.
 	Refusal string `json:"refusal,omitempty"`
+	// SizeLimit is the announced limit under which a repeat was refused for its size, or 0.
+	SizeLimit int64 `json:"size_limit,omitempty"`
 }
 
 func (t Target) isRefused() bool { return t.Problem == ProblemRefused || t.Problem == ProblemTooLarge }
@@ -161,9 +171,13 @@ func (d *Delivery) editTarget(to address.Address, edit func(*Target)) {
 // RecordSubmission notes that the relay of via has taken the delivery for the address to, from any device.
 func (d *Delivery) RecordSubmission(to, via address.Address, now time.Time) {
 	d.editTarget(to, func(target *Target) {
-		target.Via, target.SubmittedAt, target.Count, target.Problem = via, now, target.Count+1, ProblemNone
+		target.Via, target.SubmittedAt, target.Count, target.Problem, target.SizeLimit = via, now, target.Count+1, ProblemNone, 0
 	})
+	if d.SizeRetry.Count > 0 {
+		d.SizeRetry, d.Reason = SizeRetry{}, ""
+	}
 	d.IsNew, d.Resend, d.Receipt, d.AbsentSince, d.Query = false, Resend{}, Receipt{}, time.Time{}, Query{At: now}
+	d.IsUnverified, d.Copies, d.HasLostCopy, d.FormerStoredAt = false, nil, false, time.Time{}
 }
 
 // AdoptSubmission returns the delivery that a sibling has submitted to targets through via. That proves no arrival.
@@ -196,6 +210,7 @@ func (d *Delivery) RecordReceipt(receipt Receipt, now time.Time) {
 		d.CheckedAt, d.RecheckCount = now, 0
 	}
 	d.IsNew, d.AwaitsLink, d.Resend, d.Receipt, d.AbsentSince, d.Targets = false, false, Resend{}, receipt, time.Time{}, slices.Clone(d.Targets)
+	d.IsUnverified, d.FormerStoredAt = false, time.Time{}
 	for index := range d.Targets {
 		d.Targets[index].Problem, d.Targets[index].Refusal = ProblemNone, ""
 	}
@@ -211,9 +226,9 @@ func (d *Delivery) RecordProblem(to address.Address, isRefusal bool, reason stri
 }
 
 // RecordReport applies a delivery status notification about reported.Address. It voids a handover to that
-// address, and makes a query due. A receipt with a position is better evidence, and stays.
+// address, and makes a query due. A receipt with a position there is better evidence, and the report is then ignored.
 func (d *Delivery) RecordReport(reported dsn.Recipient, now time.Time) {
-	if reported.Action != dsn.Failed && reported.Action != dsn.Delayed {
+	if reported.Action != dsn.Failed && reported.Action != dsn.Delayed || d.Receipt.Address == reported.Address && !d.Receipt.IsHandover() {
 		return
 	}
 	if d.GetTarget(reported.Address).Count == 0 {
@@ -232,7 +247,7 @@ func (d Delivery) CopyForSibling(now time.Time) Delivery {
 	if d.State == StateDelivered && !d.Receipt.IsHandover() {
 		return Delivery{}
 	}
-	copied := Delivery{State: d.State, Reason: d.Reason, IsUnsent: d.IsNew || d.IsUnsent, Targets: slices.Clone(d.Targets), TooLargeFor: d.TooLargeFor, Receipt: d.Receipt, IsAssumed: d.IsAssumed, AwaitsLink: d.AwaitsLink}
+	copied := Delivery{State: d.State, Reason: d.Reason, IsUnsent: d.IsNew || d.IsUnsent, Targets: slices.Clone(d.Targets), TooLargeFor: d.TooLargeFor, Receipt: d.Receipt, IsAssumed: d.IsAssumed, AwaitsLink: d.AwaitsLink, IsUnverified: d.IsUnverified}
 	for index := range copied.Targets {
 		copied.Targets[index].SubmittedAt = now
 	}

@@ -32,19 +32,24 @@
 // open deliveries at each sync and status, and at least every 10 minutes while it runs. That
 // takes one request, however many deliveries are open.
 //
+// A ban or a deletion of a mailbox changes no lineage. For chat to several addresses, the device
+// therefore keeps the position at each. Once one of them has lost its copy, the receipt of another
+// is checked at the intervals of package locate.
+//
 // The answer "handed_over" does not count for an address that its list flags as being on a
-// Vostok relay, or whose domain has ever been one, unless the server is a Vostok relay without
-// a link. A flagged address is then asked again once there is a link.
+// Vostok relay, or whose domain has ever been one, unless the server is a Vostok relay that
+// answers no queries. A flagged address is then asked again once it does.
 //
 // # Decisions
 //
 // The first case that applies decides.
 //
 //  1. The recipient is blocked or has left the group, or the content is deleted, expired or
-//     superseded: cancel. If it was refused, query once, because another device may have
-//     delivered it.
+//     superseded: close if the receipt is valid, and otherwise cancel. If it was refused or has
+//     had a receipt, query once first.
 //  2. There is a valid receipt, and no recheck is due: do nothing. Rechecks are 14, 28 and then
-//     56 days apart, and up to 112 for updates.
+//     56 days apart, and up to 112 for updates. Delta Chat shows a deleted message again if that
+//     is repeated, so chat to a key without a locator or a flagged address has 30 daily ones first.
 //  3. It was handed over, and the address is listed and up: look the contact up after 30 days,
 //     and close the delivery a day later.
 //  4. There is no usable key: do nothing.
@@ -57,9 +62,7 @@
 //  1. Fetched: close.
 //  2. Stored: keep the receipt. At a recheck, also look the contact up once.
 //  3. Handed over, and no bounce has followed the submission: keep that.
-//  4. Absent after a move that carries no fetched IDs, which is one from a stock relay or to a
-//     list without a flagged address: close, if the former relay still runs and took the chat
-//     more than a day before both the date of that list and the answer.
+//  4. Absent after a move that carries no fetched IDs: see "Moves without fetched IDs".
 //  5. Absent, a full mailbox or, for chat, a full disk, and no relay that reaches the domain
 //     says "wait": resend to that address.
 //  6. The domain of a new address has been down for 10 minutes, and no other copy can be left:
@@ -76,11 +79,23 @@
 //
 // A refusal or a bounce shows as failed once it covers every listed address, and a later
 // "stored" clears that. Mail that the sender's own relay refuses for its size goes through
-// their next relay. Mail that the recipient's relay refuses for its size is not sent there
-// again.
+// their next relay. It is uploaded again once a relay announces a limit that it fits: the own
+// relay is checked daily for 30 days, and the recipient's with each query. If no limit is
+// announced, it is tried again after 7 and 28 days.
 //
 // If the sender's own relay is a stock relay, only its notifications count: a message is handed
 // over once 10 minutes have passed without one. It shows as unconfirmed until it closes.
+//
+// # Moves without fetched IDs
+//
+// After a move to a list without a flagged address, the query includes the former address, where
+// "fetched" closes. A relay reports a fetch only in the next week. So if it answers "stored" for
+// chat from more than a day before the list, the device asks daily for 8 days, and then resends.
+//
+// A stock relay keeps no IDs. A Vostok user who leaves one uploads IDs that derive from the
+// Message-IDs that they have, and the query asks for that ID too. Delta Chat gives no such
+// evidence. Its chat is closed if the stock relay still runs, and took it more than a day before
+// both the date of the list and the answer.
 //
 // # Hidden moves
 //
@@ -102,6 +117,9 @@
 // counts because it cannot be told from a rollback to a snapshot of the running relay. This
 // covers the chat of the 30 days before the profile's last use, and the last update whatever
 // its age. Such mail also goes to a contact who has moved since.
+//
+// The same holds for chat that passes through a relay of a release without queries. It stays
+// open, and shows as unconfirmed, until the device gets the lineage of the recipient's relay.
 //
 // # Chat of several devices
 //

@@ -12,6 +12,8 @@ type Relay struct {
 	Address address.Address
 	// IsCurrent is false for a removed address, through which nothing new is sent.
 	IsCurrent bool
+	// IsVostok is true if the last login has shown a Vostok relay, of any release.
+	IsVostok bool
 	// FailingSince is zero if the last request succeeded. Problem is the failure.
 	FailingSince time.Time
 	Problem      string
@@ -57,6 +59,10 @@ func (f OwnRelays) ListRoutes(preferred address.Address) []address.Address {
 // HasWorkingRoute reports whether the relay of a current address answers.
 func (f OwnRelays) HasWorkingRoute() bool {
 	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.IsCurrent && !relay.IsFailing() })
+}
+
+func (f OwnRelays) hasVostokRoute() bool {
+	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.IsCurrent && relay.IsVostok })
 }
 
 // HasFailingRoute reports whether the relay of a current address does not answer.

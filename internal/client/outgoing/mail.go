@@ -40,6 +40,10 @@ type Mail struct {
 	// ids and isDivisible are as in submit.Mail.
 	ids         map[profile.Address]api.DeliveryID
 	isDivisible bool
+	// requestsReceipt adds headerReceiptRequest.
+	requestsReceipt bool
+	// needsOneRecipient is true for a divisible mail that is done once the relay has accepted it for any address.
+	needsOneRecipient bool
 	// omitted has the addresses that the relay has rejected.
 	omitted []profile.Address
 }
@@ -57,8 +61,9 @@ func (m *Mail) AddRecipient(key *cert.Certificate, addresses []profile.Address) 
 	m.recipientKeys, m.recipients = append(m.recipientKeys, key), append(m.recipients, addresses...)
 }
 
-// addOwnDevices sends the mail to the user's other devices too.
+// addOwnDevices sends the mail to the user's other devices. They fetch every address, so one whose relay lags is left out.
 func (m *Mail) addOwnDevices() {
+	m.isDivisible, m.needsOneRecipient = true, true
 	m.AddRecipient(m.Certificate, m.Certificate.RelayList().Addresses)
 }
 
@@ -93,6 +98,9 @@ func (c *Service) SubmitMail(ctx context.Context, mail Mail) (via profile.Addres
 	}
 	for _, sent := range result.transactions[0] {
 		refused, err = append(refused, sent.Refused...), errors.Join(err, sent.Err)
+	}
+	if mail.needsOneRecipient && slices.ContainsFunc(result.transactions[0], func(sent transaction) bool { return sent.Err == nil }) {
+		err = nil
 	}
 	return result.via, refused, err
 }
@@ -189,7 +197,10 @@ func (c *Service) submitThrough(ctx context.Context, route store.Mailbox, mails 
 	encrypted, encryptErrors := make([][]byte, len(mails)), make([]error, len(mails))
 	parallel.ForEach(len(mails), func(index int) {
 		if mail := mails[index]; len(mail.recipients) > 0 {
-			mail.content.From = route.Address
+			if mail.content.From = route.Address; mail.requestsReceipt {
+				mail.content.Headers = maps.Clone(mail.content.Headers)
+				mail.content.Headers[headerReceiptRequest] = route.Address.String()
+			}
 			encrypted[index], encryptErrors[index] = pgpmime.Encrypt(c.Identity, mail.Certificate, mail.recipientKeys, mail.content)
 		}
 	})

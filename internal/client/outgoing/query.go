@@ -40,6 +40,8 @@ type inquiry struct {
 	asked    map[store.DeliveryKey]askedDelivery
 	// receipts has, by index, the valid receipts of the questions that only a hidden relay gets.
 	receipts map[int]api.Position
+	// isReceivedID marks, by index, the questions for account.DeriveReceivedID. They can only close a delivery.
+	isReceivedID map[int]bool
 }
 
 // QueryDeliveries makes the queries that are due, and stores the decisions. It submits nothing, and makes no
@@ -94,7 +96,11 @@ func (c *Service) queryBatch(ctx context.Context, keys []store.DeliveryKey, opti
 			if position, found := next.receipts[index]; found {
 				answers = append(answers, ledger.Answer{DeliveryAnswer: api.DeliveryAnswer{Status: api.DeliveryStored, Position: position}})
 			}
-			next.asked[next.subjects[index]].answers[next.Questions[index].Address] = answers
+			if next.isReceivedID[index] {
+				answers = slices.DeleteFunc(answers, func(answer ledger.Answer) bool { return answer.Status != api.DeliveryFetched })
+			}
+			known, to := next.asked[next.subjects[index]].answers, next.Questions[index].Address
+			known[to] = append(known[to], answers...)
 		}
 		domains = result.Domains
 	}
@@ -107,7 +113,7 @@ func (c *Service) queryBatch(ctx context.Context, keys []store.DeliveryKey, opti
 // prepareInquiry asks about each listed address of those of keys that need a query.
 func (r *reviewer) prepareInquiry(keys []store.DeliveryKey, options QueryOptions) (next inquiry, err error) {
 	next.asked, next.IncludesFailing, r.input.IsForced = make(map[store.DeliveryKey]askedDelivery), options.IsSurvey, options.IsForced
-	next.receipts = make(map[int]api.Position)
+	next.receipts, next.isReceivedID = make(map[int]api.Position), make(map[int]bool)
 	if next.IsUnverified = options.IsUnverified; options.IsSurvey {
 		if next.Domains, err = r.tx.ListWatchedDomains(); err != nil {
 			return next, err
@@ -118,14 +124,15 @@ func (r *reviewer) prepareInquiry(keys []store.DeliveryKey, options QueryOptions
 		decisions, err := r.decideDeliveries(message, deliveries)
 		for index, decision := range decisions {
 			if decision.NeedsQuery {
-				r.addQuestions(&next, message, deliveries[index])
+				r.addQuestions(&next, message, deliveries[index], decision.FormerAddress)
 			}
 		}
 		return err
 	})
 }
 
-func (r *reviewer) addQuestions(next *inquiry, message store.Message, delivery store.Delivery) {
+// addQuestions asks about each listed address, and about formerAddress unless that is empty.
+func (r *reviewer) addQuestions(next *inquiry, message store.Message, delivery store.Delivery, formerAddress profile.Address) {
 	next.asked[delivery.DeliveryKey] = askedDelivery{delivery.Query.At, make(ledger.Answers)}
 	for _, location := range delivery.ListLocations() {
 		// A probe by the new relay would show a hidden one where the user has gone.
@@ -133,7 +140,11 @@ func (r *reviewer) addQuestions(next *inquiry, message store.Message, delivery s
 			next.Domains = append(next.Domains, location.Domain())
 		}
 	}
-	for _, listed := range r.contacts[delivery.Contact].addresses {
+	addresses := r.contacts[delivery.Contact].addresses
+	if formerAddress != "" {
+		addresses = append(slices.Clip(addresses), ledger.ListedAddress{Address: formerAddress, IsFlagged: true})
+	}
+	for _, listed := range addresses {
 		state := r.account.State
 		question := query.Question{ListedAddress: listed, ID: r.deriveID(state, message, delivery.Contact, listed.Address)}
 		switch via := delivery.GetTarget(listed.Address).Via; {
@@ -150,5 +161,10 @@ func (r *reviewer) addQuestions(next *inquiry, message store.Message, delivery s
 			next.receipts[len(next.Questions)] = delivery.Receipt.Position
 		}
 		next.Questions, next.subjects = append(next.Questions, question), append(next.subjects, delivery.DeliveryKey)
+		if delivery.Receipt.IsHandover() && listed.IsFlagged && listed.Address != delivery.Receipt.Address {
+			id := account.DeriveReceivedID(r.service.Fingerprint(), delivery.Contact, r.contacts[delivery.Contact].certificate.Salt(), message.MessageID)
+			next.isReceivedID[len(next.Questions)] = true
+			next.Questions, next.subjects = append(next.Questions, query.Question{ListedAddress: listed, ID: id}), append(next.subjects, delivery.DeliveryKey)
+		}
 	}
 }

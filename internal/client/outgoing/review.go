@@ -46,6 +46,8 @@ type recipient struct {
 	key         ledger.KeyState
 	addresses   []ledger.ListedAddress
 	listedAt    time.Time
+	// mayShowRepeats is as in ledger.Input.
+	mayShowRepeats bool
 	// isBlocked is from the account state. The address book follows it only once the waiting mail is read.
 	isBlocked bool
 }
@@ -79,13 +81,15 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 		known.isBlocked = slices.ContainsFunc(r.account.State.Blocks, func(block account.Block) bool {
 			return block.Contact == fingerprint && block.IsBlocked && block.Overrides(contact.BlockRevision)
 		})
-		if contact.Version != 0 {
+		// A change that hides the list changes the IDs, which the former relay must not learn.
+		if contact.Version != 0 && known.certificate.Salt() == 0 {
 			known.listedAt = time.Unix(int64(contact.Version), 0)
 		}
 		for _, listed := range contact.Addresses {
 			known.addresses = append(known.addresses, ledger.ListedAddress{Address: listed, IsFlagged: known.certificate.IsFlagged(listed)})
 			err = cmp.Or(err, r.tx.LoadDomains(r.input.Domains, listed.Domain()))
 		}
+		known.mayShowRepeats = mayShowRepeats(known.certificate)
 	}
 	r.contacts[fingerprint] = known
 	return known, err
@@ -117,6 +121,7 @@ func (r *reviewer) decideDeliveries(message store.Message, deliveries []store.De
 		}
 		input := r.input
 		input.Key, input.Addresses, input.ListedAt, input.Answers = known.key, known.addresses, known.listedAt, r.answers[delivery.DeliveryKey]
+		input.WrittenAt, input.Size, input.MayShowRepeats = message.SentAt, estimateMinimumSize(message), known.mayShowRepeats
 		if r.account.State.IsHiddenFrom(delivery.Receipt.Address) {
 			input.ListedAt = time.Time{} // The state of that domain is not kept up to date.
 		}
@@ -130,6 +135,14 @@ func (r *reviewer) decideDeliveries(message store.Message, deliveries []store.De
 		decisions[index] = ledger.Decide(delivery.Delivery, input)
 	}
 	return decisions, nil
+}
+
+// estimateMinimumSize counts two base64 encodings of each file, that of MIME and that of the armor.
+func estimateMinimumSize(message store.Message) (size int64) {
+	for _, attachment := range message.Details.Attachments {
+		size += int64(attachment.Size) * 16 / 9
+	}
+	return size
 }
 
 // needsCopy reports whether the user's other devices must get message.

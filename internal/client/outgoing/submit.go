@@ -227,6 +227,7 @@ func (r *reviewer) composeMail(message store.Message, recipients []profile.Finge
 		for _, to := range targets[contact] {
 			mail.ids[to] = r.deriveID(r.account.State, message, contact, to)
 		}
+		mail.requestsReceipt = mail.requestsReceipt || r.contacts[contact].mayShowRepeats && message.Kind == store.KindShown
 		hasHiddenList = hasHiddenList || certificate.Salt() != 0
 	}
 	// Whoever a list is hidden from may have seen the Message-ID together with an old address.
@@ -311,6 +312,9 @@ func (r *reviewer) recordReplies(delivery *ledger.Delivery, targets []profile.Ad
 			delivery.RecordDeferral()
 		case refusal != nil:
 			delivery.RecordRefusal(to, via, refusal.Error(), r.input.Now)
+			if ledger.IsSizeRefusal(refusal.Error()) && !errors.Is(refusal, submit.ErrAboveLimit) {
+				delivery.SizeRetry.WasUploaded = true
+			}
 		default:
 			delivery.RecordSubmission(to, via, r.input.Now)
 		}

@@ -20,6 +20,7 @@
 //   - Fragments replace a history of over 4 MiB or 197 files, and are sent last. Each has
 //     device, transfer, index, count and sizes, and its second attachment is 4 MiB of the
 //     history's concatenated attachments. After a refusal that size is halved, down to 256 KiB.
+//     It is 256 KiB for 30 days after an own mailbox has bounced a mail for its size.
 //
 // If a relay defers a mail of a history, the next attempt continues with that mail or fragment.
 // A device compares a digest or an inventory with the messages that it had when it read that

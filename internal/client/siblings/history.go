@@ -133,11 +133,15 @@ func (s *Service) submitHistory(ctx context.Context, mail history) error {
 	if err != nil {
 		return err
 	}
+	firstLimit, err := profile.Read(s.Profile, s.getMailSizeLimit)
+	if err != nil {
+		return err
+	}
 	size := len(document)
 	for _, file := range mail.files {
 		size += len(file.Data)
 	}
-	for limit := maxMailSize; ; limit = max(min(limit, size)/2, minFragmentSize) {
+	for limit := firstLimit; ; limit = max(min(limit, size)/2, minFragmentSize) {
 		if size > limit || len(mail.files) > maxFileCount {
 			err = s.submitFragments(ctx, document, mail.files, limit)
 		} else {

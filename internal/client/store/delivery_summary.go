@@ -11,13 +11,13 @@ type DeliverySummary struct {
 	Count, QueuedCount, PendingCount, ClosedCount int
 	// A delivery that was refused and then cancelled counts in both of these, and once in FailedCount.
 	RefusedCount, CancelledCount, FailedCount int
-	// AssumedCount is the number of open handovers with ledger.Delivery.IsAssumed.
+	// AssumedCount is the number of open handovers with ledger.Delivery.IsAssumed or IsUnverified.
 	AssumedCount int
 	// Failure is the reason of a refusal, and Delay that of a pending one.
 	Failure, Delay string
 }
 
-const isAssumedDelivery = "state = 'delivered' AND record ->> 'is_assumed'"
+const isAssumedDelivery = "state = 'delivered' AND (record ->> 'is_assumed' OR record ->> 'is_unverified')"
 
 const selectSummaries = `SELECT message, count(*), count(*) FILTER (WHERE is_queued AND state = 'pending'), count(*) FILTER (WHERE state = 'pending'),
 		count(*) FILTER (WHERE state IN ('refused', 'cancelled') AND reason != ''), count(*) FILTER (WHERE state IN ('refused', 'cancelled')),

@@ -101,7 +101,7 @@ func (tx *Tx) requestReviewOfDomains(changed ledger.Domains) error {
 		var deliveries []Delivery
 		deliveries, err = listRows(tx, decodeDelivery, selectDeliveries+"INDEXED BY open_deliveries WHERE contact = ? AND "+isOpenDelivery, contact.fingerprint)
 		for _, delivery := range deliveries {
-			if err == nil && (delivery.State != ledger.StateDelivered || isChanged(delivery.Receipt.Address) && !changed.IsReceiptValid(delivery.Receipt)) {
+			if err == nil && (delivery.State != ledger.StateDelivered || isChanged(delivery.Receipt.Address) && !changed.IsReceiptValid(delivery.Receipt) || delivery.HasInvalidCopy(changed)) {
 				_, err = tx.execute("UPDATE deliveries SET review_at = ? WHERE message = ? AND contact = ?", reviewAfterChange, delivery.Message, contact.fingerprint)
 			}
 		}

@@ -48,10 +48,10 @@ func (tx *Tx) PutRelayState(owner address.Address, state RelayState) error {
 func (tx *Tx) LoadOwnRelays() (ownRelays ledger.OwnRelays, err error) {
 	ownRelays.Relays, err = listRows(tx, func(row rowScanner) (relay ledger.Relay, err error) {
 		var failingSince int64
-		err = row.Scan(&relay.Address, &relay.IsCurrent, &failingSince, &relay.Problem)
+		err = row.Scan(&relay.Address, &relay.IsCurrent, &relay.IsVostok, &failingSince, &relay.Problem)
 		relay.FailingSince = decodeTime(failingSince)
 		return relay, err
-	}, `SELECT address, NOT draining, coalesce(failing_since, 0), coalesce(problem, '')
+	}, `SELECT address, NOT draining, coalesce(epoch, '') != '', coalesce(failing_since, 0), coalesce(problem, '')
 		FROM mailboxes LEFT JOIN relays USING (address) ORDER BY closing, list_index`)
 	return ownRelays, err
 }

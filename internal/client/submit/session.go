@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/textproto"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -53,6 +54,8 @@ type session struct {
 	writer *bufio.Writer
 
 	canPipeline, canChunk, takesIDs bool
+	// maxSize is the announced limit of a mail in bytes, or 0.
+	maxSize int
 	// windowSize is the number of mails that may await their replies.
 	windowSize int
 	// usedAt is the end of the last batch.
@@ -75,6 +78,11 @@ func openSession(ctx context.Context, connection *watchdog.Connection, login api
 		s.canPipeline = slices.Contains(keywords, "PIPELINING")
 		s.canChunk = s.canPipeline && slices.Contains(keywords, "CHUNKING")
 		s.takesIDs = slices.Contains(keywords, api.DeliveryIDKeyword)
+		for _, keyword := range keywords {
+			if value, found := strings.CutPrefix(keyword, "SIZE "); found {
+				s.maxSize, _ = strconv.Atoi(value) // Any other value is no limit.
+			}
+		}
 		_, err = s.runCommand("AUTH PLAIN " + base64.StdEncoding.EncodeToString([]byte("\x00"+login.Address.String()+"\x00"+login.Password)))
 		return err
 	})
@@ -132,6 +140,12 @@ func (s *session) sendBatch(ctx context.Context, mails []Mail) (results []Result
 	err = s.connection.Run(ctx, func() error {
 		for len(results) < len(mails) {
 			window := mails[len(results):min(len(results)+s.windowSize, len(mails))]
+			if index := slices.IndexFunc(window, s.isAboveLimit); index == 0 {
+				results = append(results, Result{Err: fmt.Errorf("%w: %w of %d bytes", ErrRefused, ErrAboveLimit, s.maxSize)})
+				continue
+			} else if index > 0 {
+				window = window[:index]
+			}
 			if err := s.sendWindow(window, func(result Result) { results = append(results, result) }); err != nil {
 				return err
 			}
@@ -146,6 +160,8 @@ func (s *session) sendBatch(ctx context.Context, mails []Mail) (results []Result
 	})
 	return results, err
 }
+
+func (s *session) isAboveLimit(mail Mail) bool { return s.maxSize > 0 && len(mail.Raw) > s.maxSize }
 
 // IsLocalFailure reports whether err defers a mail because the relay cannot store it.
 func IsLocalFailure(err error) bool {

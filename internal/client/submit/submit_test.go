@@ -108,6 +108,19 @@ func newMail(recipientCodes string, contentCode, size int) Mail {
 	return mail
 }
 
+func TestMailAboveTheAnnouncedSizeIsRefusedWithoutAnUpload(t *testing.T) {
+	small, large := newMail("250", 250, 100), newMail("250", 250, 2000)
+	results, err := scriptedServer{extensions: "SIZE 1000"}.openSession(t).sendBatch(t.Context(), []Mail{large, small, large, small})
+	if err != nil || len(results) != 4 {
+		t.Fatalf("%d results with the error %v, expected 4", len(results), err)
+	}
+	for index, result := range results {
+		if isRefused := errors.Is(result.Err, ErrAboveLimit) && errors.Is(result.Err, ErrRefused); isRefused != (index%2 == 0) || !isRefused && result.Err != nil {
+			t.Errorf("mail %d has the result %v", index, result.Err)
+		}
+	}
+}
+
 func TestEachMailOfABatchHasItsOwnResult(t *testing.T) {
 	tests := []struct {
 		recipientCodes string

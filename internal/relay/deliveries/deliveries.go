@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/counter"
@@ -36,7 +38,7 @@ type Queue interface {
 
 var receivedQueryCount = counter.New("queries_received", "Delivery IDs that the relay's own accounts have asked it about.")
 
-// Options are the dependencies of a Service. Only FindHeld is optional.
+// Options are the dependencies of a Service. Only FindHeld and GetSizeLimit are optional.
 type Options struct {
 	// Domain is the relay's own domain.
 	Domain string
@@ -48,17 +50,21 @@ type Options struct {
 	// FindStored answers for the relay's own mailboxes, and QueryRelay for those of another relay.
 	FindStored func(ctx context.Context, queries []api.DeliveryQuery) ([][]api.DeliveryAnswer, error)
 	QueryRelay func(ctx context.Context, domain string, knownEpoch api.Epoch, queries []api.DeliveryQuery) (federation.QueryResult, error)
+	// GetSizeLimit returns the largest message that the relay of domain takes, in bytes.
+	GetSizeLimit func(ctx context.Context, domain string) (int64, error)
 }
 
 // Service is safe for concurrent use.
 type Service struct {
 	options Options
 	merger  queryMerger
+
+	sizeLimitLookups *semaphore.Weighted
 }
 
 // New returns a Service.
 func New(options Options) *Service {
-	return &Service{options, queryMerger{send: options.QueryRelay, domains: map[string]*domainQueries{}}}
+	return &Service{options, queryMerger{send: options.QueryRelay, domains: map[string]*domainQueries{}}, semaphore.NewWeighted(maxSizeLimitLookups)}
 }
 
 // question is one ID of a request that the relay has neither queued nor held.
@@ -91,6 +97,7 @@ func (s *Service) Answer(ctx context.Context, owner address.Address, request api
 		return api.DeliveryReport{}, err
 	}
 	s.runTasks(ctx, tasks)
+	s.addSizeLimits(ctx, tasks)
 	report, hasAbsent := api.DeliveryReport{Domains: make(map[string]api.DomainReport, len(tasks)), Answers: answers}, false
 	for domain, task := range tasks {
 		if task.err != nil {

@@ -10,8 +10,8 @@
 //
 //   - up: the relay answers queries. Its lineage follows, unless the request has named its
 //     running epoch.
-//   - unlinked: a Vostok relay takes mail but no queries, because there is no link to it or it
-//     runs an earlier release.
+//   - unlinked: a Vostok relay takes mail but no queries, because it runs an earlier release,
+//     or its HTTPS port does not answer them.
 //   - foreign: another mail server answers.
 //   - down: no mail server answers, or the domain is silent for 3 s, does not exist or is
 //     blocked.
@@ -40,7 +40,8 @@
 //  9. absent.
 //
 // After a refusal, wait and absent have it as their reason, and the cause is refused or
-// too_large unless it concerns the mailbox.
+// too_large unless it concerns the mailbox. With too_large, size_limit has the limit that the
+// destination announces now, which takes up to 2 s more.
 //
 // "Stored" holds while the destination's lineage contains its position. A restart or an
 // election that loses nothing therefore causes no query. Neither does a question within a

@@ -25,6 +25,10 @@
 // its greeting identifies it. Behind a proxy that hides those, it identifies itself with the
 // status 409 when a request has X-Mail-Joined, which marks several key packets.
 //
+// Without a link, a Vostok relay gets the delivery IDs in X-Mail-Delivery-Ids on /mxdeliv, and
+// queries as POST /mxquery, with the bodies of the native protocol. An empty query follows each
+// batch, and returns the lineage. A relay of an earlier release ignores the field, and lacks the path.
+//
 // # Stock relays
 //
 // POST /mxdeliv has one message, X-MAIL-FROM, and up to 85 X-MAIL-TO, since stock relays refuse

@@ -18,8 +18,8 @@ func TestVostokRelayWithoutALinkGetsOneKeyPacketPerMessage(t *testing.T) {
 		mxdelivStatus int
 		expectedPaths string
 	}{
-		"relay that does not trust the sender": {nil, 200, "update mxdeliv mxdeliv mxdeliv mxdeliv"},
-		"proxy that terminates TLS":            {&peer.NoLinkError{ProbeStatus: 400, IsVostok: true}, 200, "update mxdeliv mxdeliv mxdeliv mxdeliv"},
+		"relay that does not trust the sender": {nil, 200, "update mxdeliv mxdeliv mxquery mxdeliv mxdeliv mxquery"},
+		"proxy that terminates TLS":            {&peer.NoLinkError{ProbeStatus: 400, IsVostok: true}, 200, "update mxdeliv mxdeliv mxquery mxdeliv mxdeliv mxquery"},
 		"web site":                             {&peer.NoLinkError{ProbeStatus: 404}, 404, "update mxdeliv"},
 		"failing proxy":                        {&peer.NoLinkError{ProbeStatus: 502}, 502, "update"},
 	} {
@@ -34,7 +34,7 @@ func TestVostokRelayWithoutALinkGetsOneKeyPacketPerMessage(t *testing.T) {
 			})
 			transport.options.HTTP = roundTripFunc(func(request *http.Request) (*http.Response, error) {
 				paths = append(paths, strings.TrimPrefix(request.URL.Path, "/"))
-				if test.mxdelivStatus == http.StatusOK {
+				if test.mxdelivStatus == http.StatusOK && request.URL.Path == PathMXDeliv {
 					body, _ := io.ReadAll(request.Body)
 					sent = append(sent, string(body))
 				}

@@ -40,6 +40,8 @@ type outgoing struct {
 	results [][]envelope.Result
 	// isForeign is as in queue.Reply.
 	isForeign bool
+	// lineage is that of a Vostok relay without a link, or nil.
+	lineage api.Lineage
 }
 
 // bodyReader keeps its first error, which the protocols would report as their own.

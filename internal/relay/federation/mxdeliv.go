@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/dsn"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/peer"
@@ -41,8 +42,12 @@ var (
 func (t *Transport) deliverByMXDeliv(ctx context.Context, current *route, request *outgoing) (err error) {
 	ctx = peer.WithMemory(ctx, request.Memory)
 	send := func(message signedMessage) ([]envelope.Result, error) {
-		return sendInParts(envelope.Envelope{Recipients: message.recipients}, maxMXDelivRecipients, func(part envelope.Envelope) ([]envelope.Result, error) {
-			return t.postMessage(ctx, current.host, message, part.Recipients)
+		all := envelope.Envelope{Recipients: message.recipients}
+		if current.isVostok {
+			all.DeliveryIDs = message.deliveryIDs
+		}
+		return sendInParts(all, maxMXDelivRecipients, func(part envelope.Envelope) ([]envelope.Result, error) {
+			return t.postMessage(ctx, current.host, message, part.Recipients, part.DeliveryIDs)
 		})
 	}
 	if len(request.Messages) == 0 {
@@ -52,7 +57,9 @@ func (t *Transport) deliverByMXDeliv(ctx context.Context, current *route, reques
 		err = t.messages.sendSigned(ctx, request, true, send)
 	}
 	current.lacksMXDeliv = errors.Is(err, errNoMXDeliv) || err != nil && current.lacksMXDeliv
-	request.isForeign = current.isForeign && !current.isVostok
+	if request.isForeign = current.isForeign && !current.isVostok; err == nil && current.isVostok {
+		request.lineage = t.fetchLineage(ctx, current.host, request.Domain)
+	}
 	return err
 }
 
@@ -61,20 +68,23 @@ func (t *Transport) deliverByMXDeliv(ctx context.Context, current *route, reques
 // without recipients does, which a mail server refuses with status 400.
 func (t *Transport) probeMXDeliv(ctx context.Context, current route) error {
 	if current.lacksMXDeliv {
-		_, err := t.postMessage(ctx, current.host, signedMessage{}, nil)
+		_, err := t.postMessage(ctx, current.host, signedMessage{}, nil, nil)
 		return err
 	}
-	status, _, err := t.sendHTTPRequest(ctx, current.host, &http.Request{Method: http.MethodGet, Header: http.Header{}})
+	status, _, err := t.sendHTTPRequest(ctx, current.host, PathMXDeliv, &http.Request{Method: http.MethodGet, Header: http.Header{}})
 	if err == nil && status >= http.StatusInternalServerError {
 		err = fmt.Errorf("GET %s: HTTP status %d", PathMXDeliv, status)
 	}
 	return err
 }
 
-func (t *Transport) postMessage(ctx context.Context, host string, message signedMessage, recipients []address.Address) ([]envelope.Result, error) {
+func (t *Transport) postMessage(ctx context.Context, host string, message signedMessage, recipients []address.Address, ids []api.DeliveryID) ([]envelope.Result, error) {
 	header := http.Header{fieldMailFrom: {message.from.String()}}
 	if message.isJoined {
 		header.Set(fieldJoined, "1")
+	}
+	if len(ids) > 0 {
+		header.Set(fieldDeliveryIDs, formatDeliveryIDs(ids))
 	}
 	for _, recipient := range recipients {
 		header.Add(fieldMailTo, recipient.String())
@@ -84,7 +94,7 @@ func (t *Transport) postMessage(ctx context.Context, host string, message signed
 	if request.ContentLength > 0 { // With a body, a length of 0 would mean an unknown one.
 		request.Body, request.GetBody = io.NopCloser(message.open()), getBody
 	}
-	status, reply, err := t.sendHTTPRequest(ctx, host, request)
+	status, reply, err := t.sendHTTPRequest(ctx, host, PathMXDeliv, request)
 	if err != nil {
 		return nil, err
 	}
@@ -115,8 +125,8 @@ func parseMXDelivReply(status int, body string) (code int, reason string) {
 	return code, dsn.SanitizeText(reason)
 }
 
-func (t *Transport) sendHTTPRequest(ctx context.Context, host string, request *http.Request) (status int, reply []byte, err error) {
-	request.URL = &url.URL{Scheme: "https", Host: host, Path: PathMXDeliv}
+func (t *Transport) sendHTTPRequest(ctx context.Context, host, path string, request *http.Request) (status int, reply []byte, err error) {
+	request.URL = &url.URL{Scheme: "https", Host: host, Path: path}
 	response, err := t.options.HTTP.RoundTrip(request.WithContext(ctx))
 	if err != nil {
 		return 0, nil, err

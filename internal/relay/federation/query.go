@@ -46,14 +46,23 @@ type QueryResult struct {
 	Lineage api.Lineage
 }
 
-// QueryDeliveries asks the relay of domain, which has all addresses of queries, on a link.
+// QueryDeliveries asks the relay of domain, which has all addresses of queries, on a link or else by HTTPS.
 func (t *Transport) QueryDeliveries(ctx context.Context, domain string, knownEpoch api.Epoch, queries []api.DeliveryQuery) (QueryResult, error) {
 	current, err := t.getRoute(ctx, domain)
 	if err != nil {
 		return QueryResult{}, err
 	}
 	sentQueryCount.Add(countIDs(queries))
-	body, err := t.callPeer(ctx, current.host, peer.KindQuery, peer.Payload{Head: encodeQueries(domain, knownEpoch, queries)})
+	query, hasLink := encodeQueries(domain, knownEpoch, queries), current.protocol != protocolMXDeliv
+	var body []byte
+	if hasLink {
+		body, err = t.callPeer(ctx, current.host, peer.KindQuery, peer.Payload{Head: query})
+		noLink, isNoLink := errors.AsType[*peer.NoLinkError](err)
+		hasLink = !errors.Is(err, errUnsupported) && (!isNoLink || !noLink.IsVostok)
+	}
+	if !hasLink {
+		body, err = t.postQuery(ctx, current.host, query)
+	}
 	if err != nil {
 		return QueryResult{}, err
 	}
@@ -71,6 +80,11 @@ func countIDs(queries []api.DeliveryQuery) (idCount int) {
 }
 
 func (r *Receiver) handleQuery(ctx context.Context, request peer.Request) ([]byte, error) {
+	return r.answerQuery(ctx, budget.IdentifyPeer(address.GetRegisteredDomain(request.Sender)), request)
+}
+
+// answerQuery charges owner.
+func (r *Receiver) answerQuery(ctx context.Context, owner budget.Owner, request peer.Request) ([]byte, error) {
 	if request.Length > maxQueryBytes {
 		return nil, &requestError{peer.StatusTooLarge, fmt.Sprintf("a query has at most %d bytes", maxQueryBytes)}
 	}
@@ -84,11 +98,11 @@ func (r *Receiver) handleQuery(ctx context.Context, request peer.Request) ([]byt
 	} else if domain != r.options.Domain {
 		return nil, r.newForeignDomainError()
 	}
-	idCount, operator := countIDs(queries), address.GetRegisteredDomain(request.Sender)
-	if !r.queryRate.Allow(operator, idCount) {
+	idCount := countIDs(queries)
+	if !r.queryRate.Allow(owner.String(), idCount) {
 		return nil, errQueriesBusy
 	}
-	answers, err := r.options.FindDeliveries(budget.WithOwner(ctx, budget.IdentifyPeer(operator)), queries)
+	answers, err := r.options.FindDeliveries(budget.WithOwner(ctx, owner), queries)
 	if err != nil {
 		return nil, err
 	}

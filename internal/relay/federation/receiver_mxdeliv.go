@@ -55,6 +55,7 @@ func (r *Receiver) handleMXDeliv(request *http.Request, interrupt func()) (envel
 		}
 		message.Recipients = append(message.Recipients, recipient)
 	}
+	message.DeliveryIDs = parseDeliveryIDs(request.Header.Get(fieldDeliveryIDs), len(values))
 	// The sender is not known yet, so the client's address is charged.
 	ctx := request.Context()
 	owner, amount := budget.GetOwner(ctx), 4*request.ContentLength

@@ -80,7 +80,7 @@ func TestVostokRelayBehindAnyProxyGetsOneKeyPacketPerMessage(t *testing.T) {
 		accepted := &stockServer{}
 		transport := startTransportWithoutSMTP(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			switch {
-			case request.Method != http.MethodPost:
+			case request.Method != http.MethodPost || request.URL.Path != PathMXDeliv:
 				writer.WriteHeader(getStatus)
 			case request.Header.Get(fieldJoined) != "":
 				new(Receiver).ServeMXDeliv(writer, request)

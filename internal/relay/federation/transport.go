@@ -141,6 +141,7 @@ func (t *Transport) Deliver(ctx context.Context, batch queue.Batch) (reply queue
 		reply.Exceptions = queue.AppendExceptions(reply.Exceptions, batch.Messages[index].Ticket.Sequence, results)
 	}
 	reply.MessageCount, reply.IsForeign = len(request.results), request.isForeign && !reply.IsUnknownDomain
+	reply.Lineage, reply.Epoch = request.lineage, request.lineage.GetEpoch()
 	return reply, err
 }
 
