@@ -19,7 +19,7 @@ func (belowReserveFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: 200 << 20, TotalBytes: 1 << 40}, nil
 }
 
-func TestDrainWithABacklogStartsOnALowDisk(t *testing.T) {
+func TestDrainWithABacklogForwardsItOnALowDisk(t *testing.T) {
 	t.Parallel()
 	fileSystem := vfs.Default
 	relays := relaytest.Start(t, 2, relaytest.Options{ConfigureOptions: func(_ int, options *relay.Options) { options.FS = fileSystem }})
@@ -29,8 +29,6 @@ func TestDrainWithABacklogStartsOnALowDisk(t *testing.T) {
 	relays.Restart(0)
 	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
 	require.NoError(t, err)
-	fileSystem = vfs.Default
-	relays.Restart(0)
 	relays.WaitUntil("the target has the backlog", func() bool {
 		relays.Clock().Jump(10 * time.Second)
 		return len(relays.FetchMail(target)) == 1

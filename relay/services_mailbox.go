@@ -8,6 +8,7 @@ import (
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/drain"
+	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/httpd"
 	"example.org/vostok/internal/relay/importer"
 	"example.org/vostok/internal/relay/mailbox"
@@ -33,7 +34,7 @@ func (s *Server) buildMailboxServices(ctx context.Context, set *services) error 
 	dependencies := mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,
 		Limits: s.config.getMailboxLimits(s.getLimits()), GetClosingDate: shutdown.GetClosingDate, MemoryBytes: s.config.Limits.GetMemoryBytes() / mailboxMemoryDivisor,
-		RunLookups: set.gate.RunLookups,
+		RunLookups: set.gate.RunLookups, DeleteChatMarks: federation.DeleteChatMarks,
 	}
 	set.mailboxes = mailbox.New(dependencies)
 	if err := errors.Join(s.store.View(ctx, importer.CheckFinished), s.skipReservedUIDs(ctx), set.mailboxes.Load(ctx)); err != nil {

@@ -53,11 +53,13 @@ func (s *Service) scheduleRetry(tx *store.Tx, current *state) {
 	s.timers.Add(tx, s.options.Clock.Now().Truncate(retryInterval).Add(retryInterval), []byte(current.owner))
 }
 
-// listReadyTargets returns the targets whose backlog can advance now.
+// listReadyTargets returns the targets whose backlog can advance now. At the drain's end the
+// window no longer applies, because only the queue goes on retrying after the retirement.
 func (s *Service) listReadyTargets(current *state) (ready []*target) {
-	isReplayDue := !s.options.Clock.Now().Before(current.getReplayTime())
+	now := s.options.Clock.Now()
+	isReplayDue, hasEnded := !now.Before(current.getReplayTime()), current.isActive() && !now.Before(s.getEnd(current))
 	for index := range current.targets {
-		if entry := &current.targets[index]; entry.hasBacklog() && !entry.isWindowFull() && (isReplayDue || !entry.isReplay) {
+		if entry := &current.targets[index]; entry.hasBacklog() && (hasEnded || !entry.isWindowFull()) && (isReplayDue || !entry.isReplay) {
 			ready = append(ready, entry)
 		}
 	}
@@ -125,6 +127,8 @@ func (s *Service) prefetchBacklog(ctx context.Context, owner address.Address, fo
 // forwardBacklog enqueues one batch of the backlog, advances the cursors, and
 // schedules the next batch. The caller saves current.
 func (s *Service) forwardBacklog(tx *store.Tx, current *state, prefetched prefetchedMail) error {
+	// A forward refers to the stored message, and lets a full mailbox delete it.
+	defer tx.UseReserve(store.HalfReserve)()
 	if err := s.startRetries(tx, current); err != nil {
 		return err
 	}

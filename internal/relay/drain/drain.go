@@ -217,7 +217,7 @@ func getLatest(latest time.Time, others ...time.Time) time.Time {
 }
 
 // handleTimer does whatever is due for a drain. The address is retired only after
-// its backlog is in the queue, for each target that takes mail.
+// its backlog is in the queue, or has waited as long as the queue would have kept it.
 func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 	stored, _ := s.prefetches.LoadAndDelete(address.Address(reference))
 	prefetched, _ := stored.(prefetchedMail)
@@ -238,11 +238,9 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 			s.timers.Add(tx, now.Add(unreadCopyDelay), reference)
 			return nil
 		}
-		for _, entry := range current.targets {
-			if entry.hasBacklog() && entry.problem == "" && !s.isDown(entry) {
-				s.scheduleRetry(tx, current)
-				return nil
-			}
+		if current.hasBacklog() && now.Sub(s.getEnd(current)) < timing.QueueLifetime {
+			s.scheduleRetry(tx, current)
+			return nil
 		}
 		// The result is permanent, so a target that is only restarting must count.
 		current.forwardedUID = s.getForwardedUID(current, timing.OutageThreshold)

@@ -322,6 +322,9 @@ func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queu
 	}
 	return s.modifyState(tx, forward.owner, func(current *state) error {
 		for _, outcome := range outcomes {
+			if outcome.Result.Reason == envelope.ReasonSignatureInvalid { // The target has all that it can get.
+				outcome.Result.Status = envelope.Delivered
+			}
 			for index := range current.targets {
 				entry := &current.targets[index]
 				if entry.generation > forward.generation || entry.address != outcome.Recipient && (outcome.Recipient != "" || entry.pendingCount == 0) {
@@ -329,6 +332,11 @@ func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queu
 				}
 				if outcome.Result.Status == envelope.Refused && current.isOverride {
 					tx.OnCommit(func() { refusalCount.Add(1) })
+				}
+				if outcome.Result.Reason == envelope.ReasonKeyUnavailable && !entry.isRetryRequested {
+					entry.isRetryRequested = true
+					entry.retryAt = getLatest(entry.retryAt, s.options.Clock.Now().Add(retryBackoff.Initial))
+					s.timers.Add(tx, entry.retryAt, []byte(current.owner))
 				}
 				wasWindowFull := entry.isWindowFull()
 				if entry.applyResult(outcome, forward); wasWindowFull && !entry.isWindowFull() && entry.hasBacklog() {
@@ -370,12 +378,19 @@ func (t *target) applyResult(outcome queue.Outcome, forward forwardReference) {
 }
 
 // GetForwardedUID implements mailbox.Forwarder.
-func (s *Service) GetForwardedUID(tx *store.Tx, owner address.Address) (uint32, error) {
+func (s *Service) GetForwardedUID(tx *store.Tx, owner address.Address) (uid uint32, isRefused func(*mailbox.Message) bool, _ error) {
 	current, err := s.loadState(tx, owner)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	return s.getForwardedUID(current, 0), nil
+	for _, entry := range current.targets {
+		if settledUID := entry.getSettledUID(); !s.isDown(entry) && (settledUID > uid || settledUID == uid && !entry.hasRefused()) {
+			uid, isRefused = settledUID, func(message *mailbox.Message) bool {
+				return message.IsSlice() && entry.hasRefusedSlice || !message.IsSlice() && entry.missingChat.containsUID(message.UID)
+			}
+		}
+	}
+	return uid, isRefused, nil
 }
 
 // getForwardedUID relies on no target that has been down for minOutage, since it may have

@@ -27,7 +27,7 @@ func TestRefusedImportedMailFailsNoDrain(t *testing.T) {
 		d.requestDrain(firstTarget)
 		d.requireForwards(map[string]int{"": 554}, "") // It has no deduplication key.
 		d.Update(func(tx *store.Tx) error {
-			uid, err := d.drains.GetForwardedUID(tx, drainedAddress)
+			uid, _, err := d.drains.GetForwardedUID(tx, drainedAddress)
 			if uid != math.MaxUint32 {
 				t.Errorf("the drain has forwarded the UIDs through %d, expected all", uid)
 			}

@@ -106,10 +106,16 @@ func (t *target) postponeFrom(uid uint32) {
 
 // getForwardedUID returns the UID up to which the target has confirmed all chat.
 func (t *target) getForwardedUID() uint32 {
-	confirmedUID := uint32(math.MaxUint32)
 	if t.hasRefused() {
 		return 0
-	} else if t.pendingCount > 0 {
+	}
+	return t.getSettledUID()
+}
+
+// getSettledUID returns the UID up to which the target has confirmed or refused all chat.
+func (t *target) getSettledUID() uint32 {
+	confirmedUID := uint32(math.MaxUint32)
+	if t.pendingCount > 0 {
 		confirmedUID = t.confirmedUID
 	}
 	if t.hasBacklog() {

@@ -73,6 +73,9 @@ type Envelope struct {
 	// DeduplicationKey, unless empty, is equal in every retry of this message.
 	// A recipient gets at most one message per SourceDomain and key.
 	DeduplicationKey []byte
+	// IsFromThirdParty is set on receipt of a whole message, unless the author's relay has proved that it is the sender.
+	// Anybody with a copy can send it, with any delivery ID. It is not stored.
+	IsFromThirdParty bool
 	// Original is set on receipt of a forward that a relay has signed anew. It is not stored.
 	Original *Original
 }
@@ -84,6 +87,15 @@ const UnverifiedSource = "[unverified]"
 // FirstForwardKey is the DeduplicationKey of slices that a drain with several targets forwards on their arrival.
 // Any other copy has passed a further drain and has a key too, so the receiver need not search the mailbox for it.
 const FirstForwardKey = "\x01"
+
+// The reasons of the refusal that stands for a forward which was stored with another author.
+const (
+	reasonRenewed = "5.7.1 stored only as mail from noreply@, in which form Delta Chat ignores an address update: "
+	// ReasonSignatureInvalid is wire format. No retry can do better.
+	ReasonSignatureInvalid = reasonRenewed + "the author's DKIM signature is no longer valid"
+	// ReasonKeyUnavailable is wire format. A retry delivers the original once the author's name server answers.
+	ReasonKeyUnavailable = reasonRenewed + "the author's DKIM key is unavailable"
+)
 
 // Original identifies a forward as it was before its author was replaced. It is not
 // authenticated, so it may only cause that forward to be dropped or refused.

@@ -244,6 +244,7 @@ func (r *Receiver) checkMessages(ctx context.Context, sender string, class envel
 			refusal = intake.NewBlockedResult()
 		} else if !message.IsSliced() {
 			refusal = r.checkWholeMessage(ctx, deadline, message)
+			message.IsFromThirdParty = message.SourceDomain != sender
 		} else if err := checkSlices(message, updateSender, class); err != nil {
 			refusal = new(envelope.NewResult(554, "5.6.0 "+err.Error()))
 		}

@@ -62,6 +62,20 @@ func loadMark(reader store.Reader, key store.Key) (queue.Reply, error) {
 	return reply, err
 }
 
+// DeleteChatMarks shows the relay at sender that its chat may be lost, so that its drains forward it again.
+func DeleteChatMarks(tx *store.Tx, sender string) (hadMarks bool, _ error) {
+	for stream := range queue.StreamCount {
+		key := buildMarkKey(sender, stream)
+		if _, found, err := tx.Get(key); err != nil {
+			return false, err
+		} else if found && stream != queue.StreamUpdate {
+			tx.Delete(key)
+			hadMarks = true
+		}
+	}
+	return hadMarks, nil
+}
+
 // NewMigration returns the step to store format 5, which deletes the fingerprints of batches without marks.
 func NewMigration() store.Migration {
 	table := store.NewKey(store.TableFederation)

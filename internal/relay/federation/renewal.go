@@ -14,8 +14,6 @@ import (
 	"example.org/vostok/internal/relay/queue"
 )
 
-const reasonRenewed = "stored only as mail from noreply@, in which form Delta Chat ignores an address update: "
-
 // maxKeyWait is how long a deferred forward waits for the name server of its author.
 const maxKeyWait = 30 * time.Second
 
@@ -82,21 +80,23 @@ func (b *messageBuilder) checkAuthorSignature(ctx context.Context, queued queue.
 		// One failed lookup must not replace the author, and a stock relay would store each retry.
 		return 0, nil
 	default:
-		// The name server may be dead. If it returns, a retry delivers the original.
-		return flagKeyUnavailable, nil
+		// The name server may be dead. If it returns, a retry of the drain delivers the original.
+		return flagSignatureInvalid | flagKeyUnavailable, nil
 	}
 }
 
 // withholdConfirmation replaces each delivery in results if flags says that the author was
-// replaced. The drain then reports the forward and keeps its copy. On a link the receiver
+// replaced. The result is final, so that the forward delays no other. On a link the receiver
 // calls it, so that the mark has the result if the reply is lost.
 func withholdConfirmation(results []envelope.Result, flags uint64) []envelope.Result {
 	var replacement envelope.Result
-	switch {
-	case flags&flagSignatureInvalid != 0:
-		replacement = envelope.NewResult(554, "5.7.1 "+reasonRenewed+"the author's DKIM signature is no longer valid")
-	case flags&flagKeyUnavailable != 0:
-		replacement = envelope.NewResult(451, "4.7.5 "+reasonRenewed+"the author's DKIM key is unavailable")
+	switch flags & (flagSignatureInvalid | flagKeyUnavailable) {
+	case flagSignatureInvalid:
+		replacement = envelope.NewResult(554, envelope.ReasonSignatureInvalid)
+	case flagSignatureInvalid | flagKeyUnavailable:
+		replacement = envelope.NewResult(554, envelope.ReasonKeyUnavailable)
+	case flagKeyUnavailable: // The drains of release 013c8072 leave the retry to their queue.
+		replacement = envelope.NewResult(451, "4.7.5 the author's DKIM key is unavailable")
 	default:
 		return results
 	}

@@ -116,7 +116,7 @@ func TestOriginalFollowsARenewedForwardOnceItsKeyIsAvailable(t *testing.T) {
 	f := newRenewalFixture(t)
 	f.lookupErr = errNameServerDown
 	for range 2 {
-		f.checkReplyCodes([]address.Address{alice}, 451)
+		f.checkReplyCodes([]address.Address{alice}, 554)
 		f.checkMessageCount(alice, 1)
 	}
 	f.lookupErr = nil
@@ -125,13 +125,13 @@ func TestOriginalFollowsARenewedForwardOnceItsKeyIsAvailable(t *testing.T) {
 }
 
 func TestMarkDoesNotConfirmARenewedForward(t *testing.T) {
-	for lookupErr, expectedCode := range map[error]int{errKeyWithdrawn: 554, errNameServerDown: 451} {
+	for lookupErr, expected := range map[error]string{errKeyWithdrawn: envelope.ReasonSignatureInvalid, errNameServerDown: envelope.ReasonKeyUnavailable} {
 		f := newRenewalFixture(t)
 		f.lookupErr = lookupErr
 		f.sendForward([]address.Address{alice})
 		reply, err := f.transport.Deliver(t.Context(), queue.Batch{Domain: mailboxtest.Domain})
-		if err != nil || reply.Mark != f.mark || len(reply.Exceptions) != 1 || reply.Exceptions[0].Result.Code != expectedCode {
-			t.Errorf("the probe after a lost reply returned %+v and %v, expected an exception with code %d", reply, err, expectedCode)
+		if err != nil || reply.Mark != f.mark || len(reply.Exceptions) != 1 || reply.Exceptions[0].Result != envelope.NewResult(554, expected) {
+			t.Errorf("the probe after a lost reply returned %+v and %v, expected an exception with %q", reply, err, expected)
 		}
 	}
 }

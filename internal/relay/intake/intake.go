@@ -120,6 +120,7 @@ func CheckInboundBody(ctx context.Context, database *store.Store, received envel
 			return received, refusal
 		}
 	}
+	message.IsFromThirdParty = true
 	// An IP address has no DNS record for a key. As on stock relays, only the
 	// encryption authenticates such an author.
 	if domain := header.From.Domain(); strings.HasPrefix(domain, "[") && !slices.ContainsFunc(received.Recipients, func(recipient address.Address) bool {

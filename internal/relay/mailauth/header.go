@@ -128,7 +128,8 @@ func (h Header) ReplaceAuthor(from address.Address) (replaced Header, section st
 
 // ComputeDeduplicationKey identifies the message across retries and forwards.
 // It ignores the fields that a relay adds or regenerates, such as signatures,
-// and covers the body, so that reusing a Message-ID suppresses nothing.
+// and covers the body, so that reusing a Message-ID suppresses nothing. It also
+// counts the header's extra fields; see ListPlainerKeys.
 // It is for a result of ParseHeader, whose body cannot fail to be read.
 func (h Header) ComputeDeduplicationKey() []byte {
 	key, _ := h.ReadDeduplicationKey()
@@ -151,5 +152,5 @@ func (h Header) ReadDeduplicationKey() ([]byte, error) {
 	if _, err := io.CopyBuffer(digest, h.openBody(length), buffer); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
-	return digest.Sum(nil)[:deduplicationKeyBytes], nil
+	return buildKey(digest.Sum(nil), countExtraFields(h.section)), nil
 }

@@ -61,12 +61,12 @@ func (s *Service) checkAccount(reader store.Reader, recipient address.Address, i
 func (s *Service) checkQuota(reader store.Reader, current handle, entry *Message, sourceDomain string, exemptBytes int64) (envelope.Result, error) {
 	used, quota := current.chatBytes-exemptBytes, s.limits.Load().ChatQuotaBytes
 	if entry.chargedSource = ""; entry.Class == envelope.Update {
-		used, quota = current.getUpdateUsage(), s.limits.Load().UpdateQuotaBytes
+		used, quota = current.updateBytes, s.limits.Load().UpdateQuotaBytes
 	}
 	switch {
 	case entry.Size > quota || entry.Class == envelope.Update && entry.Size > quota/2:
 		return envelope.NewResult(552, "5.2.3 message is larger than the mailbox quota"), nil
-	case used+entry.Size > quota || current.getIndexBytes() >= s.limits.Load().UpdateQuotaBytes || current.nextUID == math.MaxUint32:
+	case used+entry.Size > quota || current.nextUID == math.MaxUint32:
 		return envelope.NewResult(codeMailboxFull, "4.2.2 mailbox is full"), nil
 	case entry.Class == envelope.Chat || used+entry.Size <= quota/2:
 		return newDeliveredResult(), nil
@@ -112,29 +112,33 @@ func (s *Service) evictCopies(tx *store.Tx, owner address.Address, entry *Messag
 		return 0, err
 	}
 	var lastUID uint32
+	var isRefused func(*Message) bool
 	if s.forwarder != nil {
-		if lastUID, err = s.forwarder.GetForwardedUID(tx, current.owner); err != nil {
+		if lastUID, isRefused, err = s.forwarder.GetForwardedUID(tx, current.owner); err != nil {
 			return 0, err
 		}
 	}
 	lastUID = min(max(lastUID, current.getFetchedUID()), firstKeptUID-1)
 	isCandidate := func(message *Message) bool {
 		if entry.Class == envelope.Update {
-			return message.UID <= lastUID && current.getUpdateUsage()+entry.Size > s.limits.Load().UpdateQuotaBytes/2
+			return message.UID <= lastUID && current.updateBytes+entry.Size > s.limits.Load().UpdateQuotaBytes/2
 		}
 		return message.UID <= lastUID && current.chatBytes+entry.Size > s.limits.Load().ChatQuotaBytes
+	}
+	isKept := func(message *Message) bool {
+		return current.mayBeSoleCopy(message) || isRefused != nil && message.UID > current.getFetchedUID() && isRefused(message)
 	}
 	var isBlocked bool
 	for hasMore := true; hasMore && err == nil; {
 		hasMore, err = s.deleteOldest(tx, current.handle, func(oldest *Message) bool {
-			isBlocked = current.mayBeSoleCopy(oldest)
+			isBlocked = isKept(oldest)
 			return !isBlocked && isCandidate(oldest)
 		})
 	}
 	if err != nil || !isBlocked {
 		return 0, err
 	}
-	return s.evictPastSoleCopies(tx, current, isCandidate)
+	return s.evictPastSoleCopies(tx, current, isCandidate, isKept)
 }
 
 // mayBeSoleCopy reports whether message is imported or uploaded mail that a device lacks. A
@@ -143,14 +147,14 @@ func (current *state) mayBeSoleCopy(message *Message) bool {
 	return message.isLocalOnly && message.From != "" && message.UID > current.getFetchedUID() && (len(current.devices) > 0 || !message.isAcknowledged())
 }
 
-// evictPastSoleCopies deletes messages from the runs while isCandidate selects them, except possible sole copies.
-func (s *Service) evictPastSoleCopies(tx *store.Tx, current *state, isCandidate func(*Message) bool) (keptBytes int64, _ error) {
+// evictPastSoleCopies deletes messages from the runs while isCandidate selects them, except those that mustKeep selects.
+func (s *Service) evictPastSoleCopies(tx *store.Tx, current *state, isCandidate, mustKeep func(*Message) bool) (keptBytes int64, _ error) {
 	var deleted deletion
 	isDone := false
 	err := scanRuns(tx, current.owner, current.firstUID, func(lastUID uint32, run []Message) (bool, error) {
 		err := editRun(tx, current.owner, lastUID, run, func(message *Message) (isKept bool, err error) {
-			if isDone = isDone || !isCandidate(message); isDone || current.mayBeSoleCopy(message) {
-				if !isDone && message.Class == envelope.Chat {
+			if isDone = isDone || !isCandidate(message); isDone || mustKeep(message) {
+				if !isDone && current.mayBeSoleCopy(message) && message.Class == envelope.Chat {
 					keptBytes += message.Size
 				}
 				return true, nil

@@ -89,7 +89,16 @@ func newSectionReader(data []byte) *io.SectionReader {
 // replaceDamagedMessage returns the notice that a client gets in place of message.
 func (s *Service) replaceDamagedMessage(ctx context.Context, message *Message) (text []byte, err error) {
 	if owner, uid := message.owner, message.UID; !message.isLost {
-		err = s.store.Update(ctx, func(tx *store.Tx) error { return s.markLost(tx, owner, uid) })
+		var hadMarks bool
+		err = s.store.Update(ctx, func(tx *store.Tx) (err error) {
+			if s.deleteChatMarks != nil && message.From != "" && !message.IsSlice() {
+				hadMarks, err = s.deleteChatMarks(tx, message.From.Domain())
+			}
+			return errors.Join(err, s.markLost(tx, owner, uid))
+		})
+		if err == nil && hadMarks {
+			err = s.store.BeginEpoch(ctx) // Another relay reads its marks when it sees a new epoch.
+		}
 	}
 	return message.formatDamageNotice(), err
 }

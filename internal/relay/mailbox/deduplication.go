@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -32,19 +33,27 @@ type deliveryRecord struct {
 	key        store.Key // nil if the message has no deduplication key
 	updated    time.Time
 	recipients map[string]bool
-	// original is the record of Envelope.Original, which is only read: a forward that was
-	// signed anew suppresses no message of its author.
-	original *deliveryRecord
+	// originals are only read. They are the records of Envelope.Original, and of the message with fewer extra
+	// fields: neither a forward that was signed anew nor an altered copy suppresses the author's message.
+	originals []deliveryRecord
 }
 
 func loadDeliveryRecord(reader store.Reader, message *envelope.Envelope, isUpload bool) (deliveryRecord, error) {
 	record, err := loadOwnRecord(reader, message, isUpload)
-	if err != nil || message.Original == nil || isUpload {
+	if isUpload || message.IsSliced() {
 		return record, err
 	}
-	domains := message.Original.SourceDomains
-	original, err := loadOwnRecord(reader, &envelope.Envelope{SourceDomain: domains[len(domains)-1], DeduplicationKey: message.Original.DeduplicationKey}, false)
-	record.original = &original
+	addOriginals := func(domain string, keys [][]byte) {
+		for index := 0; index < len(keys) && err == nil; index++ {
+			var original deliveryRecord
+			original, err = loadOwnRecord(reader, &envelope.Envelope{SourceDomain: domain, DeduplicationKey: keys[index]}, false)
+			record.originals = append(record.originals, original)
+		}
+	}
+	addOriginals(message.SourceDomain, mailauth.ListPlainerKeys(message.DeduplicationKey))
+	if original := message.Original; original != nil {
+		addOriginals(original.SourceDomains[len(original.SourceDomains)-1], append(mailauth.ListPlainerKeys(original.DeduplicationKey), original.DeduplicationKey))
+	}
 	return record, err
 }
 
@@ -117,8 +126,8 @@ func (r *deliveryRecord) contains(reader store.Reader, message *envelope.Envelop
 	if r.recipients == nil {
 		return false, nil
 	}
-	if r.original != nil {
-		if found, err := r.original.contains(reader, message, index); found || err != nil {
+	for _, original := range r.originals {
+		if found, err := original.contains(reader, message, index); found || err != nil {
 			return found, err
 		}
 	}

@@ -33,8 +33,8 @@ var storedMessageCount = counter.New("stored_messages", "Messages and slices tha
 // the same deduplication key, is reported as Delivered and gets no second copy.
 // In a sliced update, that applies to each pair of recipient and key packet.
 //
-// After Delivered, FindDeliveries finds the recipient's ID. The one exception is a forward that
-// a draining mailbox has got before, so that a cycle of drains always ends.
+// After Delivered, FindDeliveries finds the recipient's ID. The exceptions are a forward that
+// a draining mailbox has got before, so that a cycle of drains always ends, and a third party's replay.
 func (s *Service) Deliver(tx *store.Tx, message envelope.Envelope) ([]envelope.Result, error) {
 	results, err := s.DeliverBatch(tx, []envelope.Envelope{message})
 	if err != nil {
@@ -287,7 +287,9 @@ func (d *delivery) deliverToRecipient(index int) (_ *header, result envelope.Res
 	if isRetry && d.isUpload {
 		isRetry, err = d.containsUpload(current)
 	} else if isRetry && !d.entry.DeliveryID.IsZero() && (!message.IsForwarded || !current.isDraining) {
-		isRetry, err = d.confirmRepeat(current, d.entry.DeliveryID)
+		if isRetry, err = d.confirmRepeat(current, d.entry.DeliveryID); !isRetry && err == nil {
+			isRetry, err = d.isReplay(current.owner)
+		}
 	}
 	if err != nil {
 		return nil, result, err
@@ -322,6 +324,9 @@ func (d *delivery) deliverToRecipient(index int) (_ *header, result envelope.Res
 	}
 	if d.record.add(d.tx, message, index, d.now); d.isUpload && d.record.key != nil {
 		d.record.saveUploadUID(d.tx, d.entry.UID, d.now)
+	}
+	if message.IsFromThirdParty {
+		d.recordThirdPartyID(current.owner)
 	}
 	if d.isAwaited() && (current.isDraining || d.isDormant(current.owner, time.Unix(current.lastLogin, 0), d.now)) {
 		d.arrivalCount++

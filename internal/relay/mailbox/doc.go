@@ -33,8 +33,8 @@
 // An ID joins the fetched index when the last linked device acknowledges its message. Without
 // linked devices, it joins when a client downloads the message, or sets \Seen or \Deleted with
 // STORE. Deletion, expiry and eviction add nothing, and a message loses its ID before it is
-// served as a damage notice. The index keeps an ID for 3 years of the expiry clock, and its 8
-// bytes count against the update quota. An ID counts as fetched from the week after it joined,
+// served as a damage notice. The index keeps an ID for 3 years of the expiry clock, or until
+// it is the oldest of an index with 2 million IDs or a quarter of the update quota. An ID counts as fetched from the week after it joined,
 // and until then as stored.
 //
 // When a user moves, their device copies the index to the new address, so that senders repeat
@@ -44,7 +44,8 @@
 // change that hides the list, it converts the IDs to the new salt, and uploads no earlier one.
 //
 // An ID never makes the relay drop a message. A repeat with a new ID adds that ID to the stored
-// copy. If no readable copy is left, and the index lacks the ID, the repeat is stored again.
+// copy. If no readable copy is left, and the index lacks the ID, the repeat is stored again,
+// unless a third party sends it with an ID that is new for that message.
 //
 // # After a restore
 //

@@ -15,8 +15,8 @@ import (
 // finishedForwarder is a drain whose cursor has passed every message.
 type finishedForwarder struct{ testForwarder }
 
-func (finishedForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, error) {
-	return math.MaxUint32, nil
+func (finishedForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, func(*mailbox.Message) bool, error) {
+	return math.MaxUint32, nil, nil
 }
 
 func startDrainWithImport(t *testing.T, text string) *mailboxtest.Fixture {

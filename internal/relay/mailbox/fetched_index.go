@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -102,11 +103,16 @@ func scanFetchedRows(reader store.Reader, current handle, firstWeek weekNumber, 
 	})
 }
 
-// appendFetchedIDs takes over ids. It never fails for the quota, since a fetched message
-// frees more than its ID takes. The caller saves the header.
-func appendFetchedIDs(tx *store.Tx, current handle, week weekNumber, ids []api.DeliveryID) error {
+// appendFetchedIDs takes over ids. It makes room by deleting the oldest, so that the index never
+// keeps mail out. The caller saves the header.
+func (s *Service) appendFetchedIDs(tx *store.Tx, current handle, week weekNumber, ids []api.DeliveryID) error {
 	if len(ids) == 0 {
 		return nil
+	}
+	if excessCount := int64(current.fetchedIDCount) + int64(len(ids)) - s.getMaxFetchedIDs(); excessCount > 0 {
+		if err := evictFetchedIDs(tx, current, week, min(excessCount, 2*int64(len(ids)))); err != nil {
+			return err
+		}
 	}
 	weekKey := buildWeekKey(current.owner, week)
 	openKey := weekKey.AppendUint64(openRowSequence)
@@ -136,12 +142,29 @@ func appendFetchedIDs(tx *store.Tx, current handle, week weekNumber, ids []api.D
 	return nil
 }
 
+// getMaxFetchedIDs returns the limit of one mailbox's index.
+func (s *Service) getMaxFetchedIDs() int64 {
+	return min(s.limits.Load().UpdateQuotaBytes/4/api.DeliveryIDSize, api.MaxFetchedIndexIDs)
+}
+
+// evictFetchedIDs deletes the oldest rows until idCount IDs are gone. It keeps the open row of openWeek, which has the latest.
+func evictFetchedIDs(tx *store.Tx, current handle, openWeek weekNumber, idCount int64) error {
+	openKey := buildWeekKey(current.owner, openWeek).AppendUint64(openRowSequence)
+	return scanFetchedRows(tx, current, 0, func(key []byte, _ weekNumber, row fetchedRow) (bool, error) {
+		if !bytes.Equal(key, openKey) {
+			tx.Delete(key)
+			current.fetchedIDCount, idCount = current.fetchedIDCount-uint32(row.countIDs()), idCount-int64(row.countIDs())
+		}
+		return idCount > 0, nil
+	})
+}
+
 // recordFetchedIDs adds ids, which it takes over, to this week, and saves the header.
 func (s *Service) recordFetchedIDs(tx *store.Tx, current handle, ids []api.DeliveryID) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	if err := appendFetchedIDs(tx, current, computeWeek(s.expiryClock.Now()), ids); err != nil {
+	if err := s.appendFetchedIDs(tx, current, computeWeek(s.expiryClock.Now()), ids); err != nil {
 		return err
 	}
 	return s.saveHeader(tx, current)
@@ -167,7 +190,7 @@ func (s *Service) indexAcknowledgedMail(tx *store.Tx, current *state) (hasMore b
 		return message.UID < lastUID, nil
 	})
 	if err == nil {
-		err = appendFetchedIDs(tx, current.handle, computeWeek(s.expiryClock.Now()), ids)
+		err = s.appendFetchedIDs(tx, current.handle, computeWeek(s.expiryClock.Now()), ids)
 	}
 	if current.indexedUID = lastUID; err != nil {
 		return false, err
@@ -196,7 +219,7 @@ func (s *Service) deleteFetchedIDs(tx *store.Tx, current handle, firstKeptWeek w
 			return false, nil
 		}
 		tx.Delete(key)
-		current.fetchedIDCount, current.isFull, rowCount = current.fetchedIDCount-uint32(row.countIDs()), false, rowCount+1
+		current.fetchedIDCount, rowCount = current.fetchedIDCount-uint32(row.countIDs()), rowCount+1
 		return rowCount < maxDeletions, nil
 	})
 	if err != nil || rowCount == 0 {
@@ -268,7 +291,7 @@ func (s *Service) AddFetchedIDs(tx *store.Tx, owner address.Address, weeks []api
 	if err != nil || len(newIDs) == 0 {
 		return err
 	}
-	idCount, maxIDCount := int64(current.fetchedIDCount)+int64(len(newIDs)), min(s.limits.Load().UpdateQuotaBytes/4/api.DeliveryIDSize, api.MaxFetchedIndexIDs)
+	idCount, maxIDCount := int64(current.fetchedIDCount)+int64(len(newIDs)), s.getMaxFetchedIDs()
 	if idCount > maxIDCount {
 		return fmt.Errorf("%w: it would have %d IDs, and the limit is %d", ErrIndexFull, idCount, maxIDCount)
 	}
@@ -277,7 +300,7 @@ func (s *Service) AddFetchedIDs(tx *store.Tx, owner address.Address, weeks []api
 		idsByWeek[week] = append(idsByWeek[week], id)
 	}
 	for _, week := range slices.Sorted(maps.Keys(idsByWeek)) {
-		if err := appendFetchedIDs(tx, current, week, idsByWeek[week]); err != nil {
+		if err := s.appendFetchedIDs(tx, current, week, idsByWeek[week]); err != nil {
 			return err
 		}
 	}

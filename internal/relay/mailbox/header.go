@@ -7,7 +7,6 @@ import (
 	"math"
 
 	"example.org/vostok/internal/address"
-	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/keytable"
@@ -256,11 +255,6 @@ func visitTail(owner address.Address, entries []tailEntry, visit func(*Message) 
 	}
 	return more, err
 }
-
-func (h *header) getIndexBytes() int64 { return int64(h.fetchedIDCount) * api.DeliveryIDSize }
-
-// getUpdateUsage returns what counts against the update quota.
-func (h *header) getUpdateUsage() int64 { return h.updateBytes + h.getIndexBytes() }
 
 func (h *header) addTotals(message *Message, sign int64) {
 	h.messageCount += uint32(sign)

@@ -96,6 +96,8 @@ type Dependencies struct {
 	MemoryBytes int64
 	// GetClosingDate returns the date of an announced shutdown, or zero.
 	GetClosingDate func(store.Reader) (time.Time, error)
+	// DeleteChatMarks, unless nil, is federation.DeleteChatMarks.
+	DeleteChatMarks func(tx *store.Tx, sender string) (hadMarks bool, err error)
 	// RunLookups, unless nil, is admission.Gate.RunLookups.
 	RunLookups lookupRunner
 }
@@ -117,8 +119,9 @@ type Forwarder interface {
 	NoteQuarantinedSlice(tx *store.Tx, owner address.Address, uid uint32) error
 	// ForwardReleasedMail forwards the message that was quarantined as formerUID, and has returned as uid.
 	ForwardReleasedMail(tx *store.Tx, owner address.Address, formerUID, uid uint32) error
-	// GetForwardedUID returns the UID up to which a new address has owner's mail.
-	GetForwardedUID(tx *store.Tx, owner address.Address) (uint32, error)
+	// GetForwardedUID returns the UID up to which a new address has owner's mail, apart from
+	// the messages that isRefused selects. isRefused may be nil.
+	GetForwardedUID(tx *store.Tx, owner address.Address) (uid uint32, isRefused func(*Message) bool, err error)
 	// NeedsSignedUpdates reports whether owner defers a slice from its origin with
 	// envelope.CodeSendWhole.
 	NeedsSignedUpdates(tx *store.Tx, owner address.Address) (bool, error)
@@ -139,6 +142,7 @@ type Service struct {
 	// The journal is indexed at indexingBytes, and takes no more at maxJournalBytes.
 	indexingBytes, maxJournalBytes, headerCacheBytes int
 	getClosingDate                                   func(store.Reader) (time.Time, error)
+	deleteChatMarks                                  func(*store.Tx, string) (bool, error)
 	runLookups                                       lookupRunner
 	serviceAddress                                   address.Address
 	forwarder                                        Forwarder
@@ -184,6 +188,7 @@ func New(dependencies Dependencies) *Service {
 		maxJournalBytes:  memoryBytes * 3 / 5,
 		headerCacheBytes: memoryBytes * 2 / 5,
 		getClosingDate:   dependencies.GetClosingDate,
+		deleteChatMarks:  dependencies.DeleteChatMarks,
 		runLookups:       dependencies.RunLookups,
 		slicesDeleted:    make(chan struct{}, 1),
 		journalGrown:     make(chan struct{}, 1),

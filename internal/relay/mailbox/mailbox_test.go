@@ -146,8 +146,8 @@ func (testForwarder) ForwardReleasedMail(*store.Tx, address.Address, uint32, uin
 	return nil
 }
 
-func (f testForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, error) {
-	return f.forwardedUID, nil
+func (f testForwarder) GetForwardedUID(*store.Tx, address.Address) (uint32, func(*mailbox.Message) bool, error) {
+	return f.forwardedUID, nil, nil
 }
 func (testForwarder) NeedsSignedUpdates(*store.Tx, address.Address) (bool, error) { return false, nil }
 

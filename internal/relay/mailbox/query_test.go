@@ -348,7 +348,7 @@ func TestLongAcknowledgementIndexesEveryID(t *testing.T) {
 	})
 }
 
-func TestAddedIDsKeepTheirAgeAndCountAgainstTheQuota(t *testing.T) {
+func TestAddedIDsKeepTheirAgeAndHaveTheirOwnLimit(t *testing.T) {
 	const quota = 3200
 	f := mailboxtest.New(t, mailbox.Limits{UpdateQuotaBytes: quota}, alice)
 	addWeeks := func(weeks ...api.FetchedWeek) error {
@@ -365,6 +365,6 @@ func TestAddedIDsKeepTheirAgeAndCountAgainstTheQuota(t *testing.T) {
 	if err := addWeeks(api.FetchedWeek{IDs: newIDs(101)}); !errors.Is(err, mailbox.ErrIndexFull) {
 		t.Fatalf("AddFetchedIDs returned %v, expected ErrIndexFull", err)
 	}
-	requireElements(t, f.Deliver(newUpdate(strings.Repeat("x", quota/3), "other.test")), envelope.Deferred)
+	requireElements(t, f.Deliver(newUpdate(strings.Repeat("x", quota/3), "other.test")), envelope.Delivered)
 	verifyMailboxes(f)
 }

@@ -11,7 +11,8 @@ import (
 
 // A sender takes Delivered for proof that a query will find its ID. So a repeat that has an ID is
 // dropped only if the mailbox shows that: a delivery record outlives mail that was damaged,
-// evicted or fetched under another ID. In doubt the repeat is stored again, which clients tolerate.
+// evicted or fetched under another ID. In doubt the repeat is stored again, which clients tolerate,
+// unless it may be a replay.
 
 const (
 	// maxConfirmationCost bounds the entries and index rows that one transaction reads to
@@ -57,6 +58,27 @@ func (d *delivery) confirmRepeat(current handle, id api.DeliveryID) (isConfirmed
 		return !isConfirmed && comparisons.confirmationCost < maxConfirmationCost, nil
 	})
 	return isConfirmed, err
+}
+
+// isReplay reports whether the current message, which owner has got before, is from a third party
+// with an ID that no third party has delivered it with. Such an ID shows nothing about the earlier copy.
+func (d *delivery) isReplay(owner address.Address) (bool, error) {
+	if !d.message.IsFromThirdParty || d.record.key == nil {
+		return false, nil
+	}
+	_, found, err := d.tx.BypassCache().Get(d.buildThirdPartyIDKey(owner))
+	return !found, err
+}
+
+// recordThirdPartyID lets the same delivery be stored again if its copy is lost. The row expires like the delivery record.
+func (d *delivery) recordThirdPartyID(owner address.Address) {
+	if d.record.key != nil && !d.entry.DeliveryID.IsZero() {
+		d.tx.Set(d.buildThirdPartyIDKey(owner), store.NewEncoder(1).PutTime(d.now).PutUint(0).Bytes())
+	}
+}
+
+func (d *delivery) buildThirdPartyIDKey(owner address.Address) store.Key {
+	return d.record.key.AppendString(hashRecipient(owner.String() + " " + string(d.entry.DeliveryID[:])))
 }
 
 // confirmRepeatInClosedMailbox is confirmRepeat for the mailbox of an account that takes no mail.

@@ -26,10 +26,14 @@ func (q *Queue) runCleanUps(ctx context.Context) {
 	timeSource := q.options.ExpiryClock
 	for next := timeSource.Now().Add(cleanUpInterval / 12); timeSource.WaitUntil(ctx, next, q.wakeCleanUp) == nil; {
 		start := time.Now()
-		if err := errors.Join(q.evictDestinations(ctx), q.deleteExpiredReceipts(ctx), q.deleteExpiredDeliveries(ctx), q.deleteExpiredUpdateOwners(ctx)); err != nil {
+		err := q.evictDestinations(ctx)
+		if !timeSource.Now().Before(next) { // A wake-up only asks for room, and must not wait for the scans.
+			err = errors.Join(err, q.deleteExpiredReceipts(ctx), q.deleteExpiredDeliveries(ctx), q.deleteExpiredUpdateOwners(ctx))
+			next = timeSource.Now().Add(cleanUpInterval)
+		}
+		if err != nil {
 			q.logStoreError(ctx, err)
 		}
-		next = timeSource.Now().Add(cleanUpInterval)
 		select {
 		case <-time.After(scanPauseFactor * time.Since(start)):
 		case <-ctx.Done():

@@ -58,7 +58,7 @@ func (q *Queue) observeDomain(domain string) (_ api.DomainReport, observed <-cha
 	now := q.options.ExpiryClock.Now()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.destinations[domain] == nil && len(q.destinations) >= 2*maxDestinations {
+	if !q.admitDestination(domain) {
 		return api.DomainReport{}, nil
 	}
 	d := q.ensureDestination(domain)
@@ -82,6 +82,25 @@ func (q *Queue) observeDomain(domain string) (_ api.DomainReport, observed <-cha
 		q.schedule(d, now)
 	}
 	return api.DomainReport{}, d.observed
+}
+
+// admitDestination reports whether there is room for domain, which may have no mail. It starts the
+// eviction of idle destinations whenever there are too many. The caller holds Queue.mutex.
+func (q *Queue) admitDestination(domain string) bool {
+	if q.destinations[domain] != nil {
+		return true
+	}
+	if len(q.destinations) >= maxDestinations {
+		signalWake(q.wakeCleanUp)
+	}
+	return len(q.destinations) < 2*maxDestinations
+}
+
+// HasDestination reports whether asking about domain needs no further memory.
+func (q *Queue) HasDestination(domain string) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.destinations[domain] != nil
 }
 
 // ExpireDomainState makes the next CheckDomain probe domain, after another kind of request has
