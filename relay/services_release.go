@@ -11,7 +11,8 @@ import (
 // buildDeliveriesOptions leaves out the holder.
 func (s *Server) buildDeliveriesOptions(set *services) deliveries.Options {
 	return deliveries.Options{
-		Domain: s.config.Domain, Store: s.store, Queue: set.queue, FindStored: set.drains.FindDeliveries, QueryRelay: set.transport.QueryDeliveries,
+		Domain: s.config.Domain, Store: s.store, Queue: set.queue, Clock: s.options.Clock,
+		FindStored: set.drains.FindDeliveries, QueryRelay: set.transport.QueryDeliveries,
 	}
 }
 

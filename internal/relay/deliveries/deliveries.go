@@ -1,6 +1,7 @@
 package deliveries
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -11,10 +12,12 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/queue"
+	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -26,6 +29,8 @@ const (
 	retryDelay = 5 * time.Second
 	// codeTooLarge is the SMTP reply to a message above the size limit (RFC 1870 section 6.1).
 	codeTooLarge = 552
+	// newDomainsPerHour limits the domains that one account makes the queue monitor, whose table all accounts share.
+	newDomainsPerHour = 4096
 )
 
 // Queue is the part of queue.Queue that knows about deliveries and destinations.
@@ -34,16 +39,18 @@ type Queue interface {
 	GetDomain(domain string) api.DomainReport
 	CheckDomain(ctx context.Context, domain string) api.DomainReport
 	ExpireDomainState(domain string)
+	HasDestination(domain string) bool
 }
 
 var receivedQueryCount = counter.New("queries_received", "Delivery IDs that the relay's own accounts have asked it about.")
 
-// Options are the dependencies of a Service. Only FindHeld and GetSizeLimit are optional.
+// Options are the dependencies of a Service. Only Clock, FindHeld and GetSizeLimit are optional.
 type Options struct {
 	// Domain is the relay's own domain.
 	Domain string
 	Store  *store.Store
 	Queue  Queue
+	Clock  *clock.Clock
 	// FindHeld returns api.DeliveryWait for each ID that the relay holds for owner, and the zero
 	// answer for the others. It may return nil if it holds none.
 	FindHeld func(ctx context.Context, owner address.Address, queries []api.DeliveryQuery) ([][]api.DeliveryAnswer, error)
@@ -60,11 +67,16 @@ type Service struct {
 	merger  queryMerger
 
 	sizeLimitLookups *semaphore.Weighted
+	newDomains       *ratelimit.Limiter[address.Address]
 }
 
 // New returns a Service.
 func New(options Options) *Service {
-	return &Service{options, queryMerger{send: options.QueryRelay, domains: map[string]*domainQueries{}}, semaphore.NewWeighted(maxSizeLimitLookups)}
+	return &Service{
+		options: options, merger: queryMerger{send: options.QueryRelay, domains: map[string]*domainQueries{}},
+		sizeLimitLookups: semaphore.NewWeighted(maxSizeLimitLookups),
+		newDomains:       ratelimit.New[address.Address](cmp.Or(options.Clock, clock.System()), newDomainsPerHour, time.Hour),
+	}
 }
 
 // question is one ID of a request that the relay has neither queued nor held.
@@ -96,7 +108,7 @@ func (s *Service) Answer(ctx context.Context, owner address.Address, request api
 	if err != nil {
 		return api.DeliveryReport{}, err
 	}
-	s.runTasks(ctx, tasks)
+	s.runTasks(ctx, owner, tasks)
 	s.addSizeLimits(ctx, tasks)
 	report, hasAbsent := api.DeliveryReport{Domains: make(map[string]api.DomainReport, len(tasks)), Answers: answers}, false
 	for domain, task := range tasks {
@@ -155,10 +167,14 @@ func (s *Service) findPending(ctx context.Context, owner address.Address, querie
 }
 
 // runTasks completes tasks. Only those that need the network get a goroutine.
-func (s *Service) runTasks(ctx context.Context, tasks map[string]*domainTask) {
+func (s *Service) runTasks(ctx context.Context, owner address.Address, tasks map[string]*domainTask) {
 	var remote []*domainTask
 	for _, task := range tasks {
 		if task.domain == s.options.Domain {
+			continue
+		}
+		if !s.options.Queue.HasDestination(task.domain) && !s.newDomains.Allow(owner, 1) {
+			setRetryAfter(task.questions)
 			continue
 		}
 		if task.report = s.options.Queue.GetDomain(task.domain); task.report.State == api.DomainUnknown || len(task.answerLocally()) > 0 {

@@ -46,6 +46,10 @@ func (q scriptedQueue) CheckDomain(ctx context.Context, domain string) api.Domai
 
 func (scriptedQueue) ExpireDomainState(string) {}
 
+func (q scriptedQueue) HasDestination(domain string) bool {
+	return !strings.HasSuffix(domain, ".invalid")
+}
+
 var lineage = api.Lineage{{Epoch: 2}, {Epoch: 1, Sequence: 5}}
 
 func formatAnswer(answer api.DeliveryAnswer) string {

@@ -333,7 +333,7 @@ func (s *Service) recordOutcomes(tx *store.Tx, reference []byte, outcomes []queu
 				if outcome.Result.Status == envelope.Refused && current.isOverride {
 					tx.OnCommit(func() { refusalCount.Add(1) })
 				}
-				if outcome.Result.Reason == envelope.ReasonKeyUnavailable && !entry.isRetryRequested {
+				if reason := outcome.Result.Reason; (reason == envelope.ReasonKeyUnavailable || reason == queue.ReasonCancelled) && !entry.isRetryRequested {
 					entry.isRetryRequested = true
 					entry.retryAt = getLatest(entry.retryAt, s.options.Clock.Now().Add(retryBackoff.Initial))
 					s.timers.Add(tx, entry.retryAt, []byte(current.owner))

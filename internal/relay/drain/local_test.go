@@ -36,7 +36,9 @@ func (q *localQueue) HandleResults(kind queue.Kind, handler queue.ResultHandler)
 	}
 }
 
-func (q *localQueue) HasLost(string, uint64, uint64) bool        { return false }
+func (q *localQueue) HasLost(string, uint64, uint64) bool                     { return false }
+func (q *localQueue) CancelForwards(*store.Tx, address.Address, string) error { return nil }
+
 func (q *localQueue) SetBanned(*store.Tx, address.Address, bool) {}
 func (q *localQueue) GetDestination(string) queue.Destination {
 	return queue.Destination{IsConnected: true}

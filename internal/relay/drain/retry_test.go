@@ -78,6 +78,8 @@ func (d *scriptedDrain) GetDestination(domain string) (state queue.Destination) 
 	return state
 }
 
+func (d *scriptedDrain) CancelForwards(*store.Tx, address.Address, string) error { return nil }
+
 func (d *scriptedDrain) SetBanned(*store.Tx, address.Address, bool) {}
 
 func (d *scriptedDrain) HasLost(_ string, first, last uint64) (hasLost bool) {

@@ -125,8 +125,8 @@ func (a *attempt) run(ctx context.Context) error {
 	if err := a.takeSections(ctx, math.MaxUint64); err != nil {
 		return err
 	}
-	if a.splitBanned() {
-		return a.settleAll(ctx, a.sections, envelope.NewResult(550, reasonBanned))
+	if reason := a.splitRefused(); reason != "" {
+		return a.settleAll(ctx, a.sections, envelope.NewResult(550, reason))
 	}
 	// The lease is checked last, since reading may have waited.
 	wallNow, now := q.options.Clock.Now(), q.options.ExpiryClock.Now()

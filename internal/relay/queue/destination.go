@@ -205,7 +205,7 @@ func (q *Queue) ensureDestination(domain string) *destination {
 		for kind := range StreamCount {
 			d.streams[kind].destination, d.streams[kind].kind = d, kind
 		}
-		if q.destinations[domain] = d; len(q.destinations) == maxDestinations {
+		if q.destinations[domain] = d; len(q.destinations) >= maxDestinations {
 			signalWake(q.wakeCleanUp)
 		}
 	}
@@ -250,7 +250,7 @@ func (q *Queue) Probe(domains ...string) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, domain := range domains {
-		if domain == q.options.Domain || q.destinations[domain] == nil && len(q.destinations) >= 2*maxDestinations {
+		if domain == q.options.Domain || !q.admitDestination(domain) {
 			continue
 		}
 		d := q.ensureDestination(domain)

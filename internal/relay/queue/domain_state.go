@@ -84,16 +84,17 @@ func (q *Queue) observeDomain(domain string) (_ api.DomainReport, observed <-cha
 	return api.DomainReport{}, d.observed
 }
 
-// admitDestination reports whether there is room for domain, which may have no mail. It starts the
-// eviction of idle destinations whenever there are too many. The caller holds Queue.mutex.
+// admitDestination reports whether there is room for domain, which may have no mail. Otherwise it
+// starts the eviction of idle destinations. The caller holds Queue.mutex.
 func (q *Queue) admitDestination(domain string) bool {
 	if q.destinations[domain] != nil {
 		return true
 	}
-	if len(q.destinations) >= maxDestinations {
-		signalWake(q.wakeCleanUp)
+	if len(q.destinations) < 2*maxDestinations {
+		return true
 	}
-	return len(q.destinations) < 2*maxDestinations
+	signalWake(q.wakeCleanUp)
+	return false
 }
 
 // HasDestination reports whether asking about domain needs no further memory.

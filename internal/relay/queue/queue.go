@@ -138,6 +138,8 @@ type Queue struct {
 	forwardTurns map[*stream]bool
 	blocked      map[string]bool
 	banned       map[address.Address]bool
+	// cancelledThrough has the rows of tableCancelledForwards.
+	cancelledThrough map[forwardPath]uint64
 	// quarantinedCount is the number of rows in tableQuarantine.
 	quarantinedCount int
 
@@ -165,7 +167,7 @@ func newEmptyQueue(options Options) *Queue {
 		wakeCheckpoint: newSignal(), hastenCheckpoint: newSignal(), pageSlot: newSignal(),
 		epochEnds: map[uint64]uint64{}, windowUsage: map[account]int64{}, destinations: map[string]*destination{},
 		dirtyStreams: map[*stream]bool{}, forwardTurns: map[*stream]bool{}, blocked: map[string]bool{},
-		banned: map[address.Address]bool{},
+		banned: map[address.Address]bool{}, cancelledThrough: map[forwardPath]uint64{},
 	}
 	budgetBytes := int64(fullWindowBudget)
 	if options.Memory != nil {
@@ -238,6 +240,7 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 			q.banned[address.Address(key.ReadString())] = true
 			return nil
 		}),
+		scanTable(reader, tableCancelledForwards, q.loadCancellation),
 		scanTable(reader, tableStreams, func(key *store.KeyDecoder, value []byte) error {
 			domain, kind := key.ReadString(), Stream(key.ReadUint8())
 			row, err := decodeStreamRow(value)

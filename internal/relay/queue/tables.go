@@ -54,6 +54,8 @@ const (
 	tableUpdateOwners
 	// tableQuarantineProgress says, by the sequence of a row of tableQuarantine, domain and stream, whether that had settled it.
 	tableQuarantineProgress
+	// tableCancelledForwards has the last cancelled sequence, by owner and domain.
+	tableCancelledForwards
 )
 
 // entryVersion is that of entries and receipts, streamVersion that of a streamRow, and rowVersion
