@@ -1,5 +1,7 @@
 # Copies of accounts and drains on the witnesses
 
+The recovery has since [changed](recovery-from-witnesses.md): copies go to every witness, and a loss is permanent.
+
 **Problem.** Two limits said that only a device has what a restored relay lacks: the state of a drain, and the password of a name that an app has chosen.
 That was true of the design and no necessity, since a relay already writes a record to three [witnesses](fencing.md#witnesses). Delta Chat users were hit hardest.
 They choose their names, and their app never repeats a forward.

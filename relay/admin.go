@@ -45,6 +45,7 @@ func (s *Server) startAdmin() (*http.Server, error) {
 	s.handleSignUp(mux)
 	s.handleDomains(mux)
 	server := newHTTPServer(s.options.Logger, mux)
+	s.adminSocket = socket
 	go server.Serve(socket) //nolint:errcheck // Serve retries failed accepts, and returns only after Close.
 	return server, nil
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -164,19 +165,20 @@ func writeBackup(ctx context.Context, config Config, disk *store.Disk, output io
 }
 
 // Restore verifies a backup and makes it a one-node relay in directory, which
-// must be empty or absent. The store begins a new incarnation; see
+// must be absent or empty, except for an empty store directory. The store begins a new incarnation; see
 // [mailbox.BeginIncarnation]. After an error, directory holds no relay.
 //
 // The UIDs continue above those of each earlier restore that had one of historyDirectories.
 func Restore(ctx context.Context, directory string, input io.Reader, historyDirectories ...string) (summary RestoreSummary, err error) {
-	staging := filepath.Join(directory, stagingDirectoryName)
-	if err := errors.Join(os.MkdirAll(directory, 0o700), os.RemoveAll(staging)); err != nil {
+	staging, storeDirectory := filepath.Join(directory, stagingDirectoryName), filepath.Join(directory, storeDirectoryName)
+	if err := errors.Join(os.MkdirAll(directory, 0o700), os.RemoveAll(staging), checkEmpty(directory, storeDirectoryName)); err != nil {
 		return summary, err
 	}
-	if entries, err := os.ReadDir(directory); err != nil {
-		return summary, err
-	} else if len(entries) > 0 {
-		return summary, fmt.Errorf("%s is not empty (it has %s); restore into a new directory", directory, entries[0].Name())
+	if isPresent(storeDirectory) { // It may be a file system of its own.
+		staging = filepath.Join(storeDirectory, stagingDirectoryName)
+		if err := errors.Join(os.RemoveAll(staging), checkEmpty(storeDirectory)); err != nil {
+			return summary, err
+		}
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(staging)) }()
 	if summary.BackupSummary, err = backup.Extract(input, staging); err != nil {
@@ -186,6 +188,17 @@ func Restore(ctx context.Context, directory string, input io.Reader, historyDire
 		return summary, fmt.Errorf("verify backup: %w", err)
 	}
 	return summary, moveRestoredFiles(staging, directory)
+}
+
+// checkEmpty ignores allowedNames, and the directory that mkfs creates.
+func checkEmpty(directory string, allowedNames ...string) error {
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if entry.Name() != "lost+found" && !slices.Contains(allowedNames, entry.Name()) {
+			return fmt.Errorf("%s is not empty (it has %s); restore into a new directory", directory, entry.Name())
+		}
+	}
+	return err
 }
 
 func prepareRestoredStore(ctx context.Context, directory string, history restoreHistory, summary *RestoreSummary) (err error) {
@@ -235,23 +248,26 @@ func verifyMailboxes(ctx context.Context, database *store.Store, domain string) 
 	return totals, err
 }
 
-// moveRestoredFiles moves the configuration file last, so that an interrupted
-// restore leaves no relay that can start.
+// moveRestoredFiles moves the store, which is on the file system of its target, and copies the other files. The
+// configuration file is last, so that an interrupted restore leaves no relay that can start.
 func moveRestoredFiles(staging, directory string) error {
-	entries, err := os.ReadDir(staging)
+	stagedStore, storeDirectory := filepath.Join(staging, storeDirectoryName), filepath.Join(directory, storeDirectoryName)
+	entries, err := os.ReadDir(stagedStore)
+	err = errors.Join(err, os.MkdirAll(storeDirectory, 0o700), os.MkdirAll(filepath.Join(directory, StoreMarkerName), 0o700))
+	for index := 0; index < len(entries) && err == nil; index++ {
+		err = os.Rename(filepath.Join(stagedStore, entries[index].Name()), filepath.Join(storeDirectory, entries[index].Name()))
+	}
 	if err != nil {
 		return err
 	}
-	moveEntry := func(name string) error {
-		return errors.Join(os.Rename(filepath.Join(staging, name), filepath.Join(directory, name)), atomicfile.SyncDirectory(directory))
-	}
-	for _, entry := range entries {
-		if entry.Name() == ConfigFileName {
-			continue
-		}
-		if err := moveEntry(entry.Name()); err != nil {
+	err = fs.WalkDir(os.DirFS(staging), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || name == ConfigFileName {
 			return err
 		}
+		return copySmallFile(filepath.Join(staging, name), filepath.Join(directory, name))
+	})
+	if err := errors.Join(err, atomicfile.SyncDirectory(storeDirectory), atomicfile.SyncDirectory(directory)); err != nil {
+		return err
 	}
-	return moveEntry(ConfigFileName)
+	return copySmallFile(filepath.Join(staging, ConfigFileName), filepath.Join(directory, ConfigFileName))
 }

@@ -17,7 +17,11 @@ func TestImportAfterARunChangesNoPasswordAndNoKey(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 1, relaytest.Options{})
 	owner, config := importMailbox(t, relays), relays.Config(0)
-	relays.WaitUntil("the store has the time", func() bool { return relays.Server(0).HasSavedClock(t.Context(), time.Time{}) })
+	importedAt := relays.Clock().Now()
+	relays.WaitUntil("the store shows the run after the import", func() bool {
+		relays.Clock().Jump(time.Hour)
+		return relays.Server(0).HasSavedClock(t.Context(), importedAt.Add(time.Minute))
+	})
 	relays.Stop(0)
 	key, err := os.ReadFile(filepath.Join(config.Directory, config.DKIM.KeyFile))
 	require.NoError(t, err)

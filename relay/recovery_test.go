@@ -290,7 +290,8 @@ func TestRecoveredDrainDoesNotInheritTheEndOfAnEarlierOne(t *testing.T) {
 	}
 	setForward(first.Address.String())
 	relays.Clock().Jump(20 * day)
-	relays.WaitUntil("the store has the time", func() bool { return relays.Server(0).HasSavedClock(t.Context(), relays.Clock().Now().Add(-day)) })
+	savedAfter := relays.Clock().Now().Add(-day)
+	waitWithRetries(relays, "the store has the time", func() bool { return relays.Server(0).HasSavedClock(t.Context(), savedAfter) })
 	restore := backUpRelay(t, relays)
 	setForward()
 	setForward(second.Address.String())

@@ -78,6 +78,7 @@ type Server struct {
 	signer       *mailauth.Signer
 	sockets      map[network.Service]*listener.Switch
 	admin        *http.Server
+	adminSocket  net.Listener
 	monitor      *monitor // nil unless configured
 
 	// reloadedLimits, unless nil, replaces config.Limits; see getLimits.
@@ -102,9 +103,6 @@ type Server struct {
 	closeErr       error
 	// ignoresWitnesses is set by checkWitnesses, before the services start.
 	ignoresWitnesses bool
-	// wasInterrupted is true from a start that finds the serving marker until the services have skipped UIDs.
-	wasInterrupted   atomic.Bool
-	hasServingMarker bool
 	// witnessCheckDuration is the time.Duration that checkWitnesses has taken of the first start's timeout.
 	witnessCheckDuration atomic.Int64
 	// stopCause is set by a service that has stopped the relay.
@@ -141,7 +139,6 @@ func (s *Server) start(ctx context.Context) (err error) {
 	if s.signer, err = s.config.loadSigner(); err != nil {
 		return err
 	}
-	s.readServingMarker()
 	// The store's lock comes first: it keeps a second process from taking over
 	// the admin socket.
 	membership, err := replica.ReadMembership(s.config.resolvePath(membershipFileName))
@@ -155,7 +152,6 @@ func (s *Server) start(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	s.createServingMarker()
 	if s.monitor, err = s.startMonitor(); err != nil {
 		return err
 	}
@@ -240,6 +236,7 @@ func (s *Server) Close() error {
 		}
 		if s.admin != nil {
 			errs = append(errs, s.admin.Close())
+			_ = s.adminSocket.Close() // The server has closed it, unless Serve has yet to start.
 		}
 		if s.monitor != nil {
 			errs = append(errs, s.monitor.server.Close())
@@ -251,7 +248,6 @@ func (s *Server) Close() error {
 		for _, socket := range s.sockets {
 			errs = append(errs, socket.Close())
 		}
-		s.removeServingMarker()
 		if s.store != nil {
 			errs = append(errs, s.store.Close())
 		}

@@ -93,6 +93,7 @@ func (s *Server) deactivateServices() error {
 	if set == nil {
 		return nil
 	}
+	defer s.removeServingMarker()
 	return set.stop()
 }
 
@@ -113,6 +114,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 	if err != nil {
 		return nil, err
 	}
+	s.createServingMarker()
 	// Every result handler is registered by the time that the servers exist.
 	set.servers = s.buildProtocolServers(set)
 	ctx, set.cancel = context.WithCancel(context.WithoutCancel(ctx))

@@ -93,6 +93,9 @@ func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 		if set.copies != nil && !s.ignoresWitnesses {
 			checks.Go(func() error { return set.copies.CheckPositions(checkCtx) })
 		}
+		if set.copies != nil && publisher.IsCluster {
+			checks.Go(func() error { return set.copies.PublishPositions(checkCtx) })
+		}
 		err = checks.Wait()
 		if outdated, isOutdated := errors.AsType[*witness.OutdatedError](err); isOutdated {
 			if publisher.IsCluster {

@@ -12,7 +12,7 @@
 //     Deleted Items and Deleted Messages are reported instead, also below INBOX.
 //   - metadata.json: the push tokens.
 //
-// Until the relay has run, a later import also applies the source's flags, UIDs and deletions.
+// Until the relay has run, a later import also applies the source's passwords, flags, UIDs and deletions.
 // What reappears in the source is imported again, and a login can create a deleted account
 // again, as on the stock relay. An account that was imported from another directory stays.
 // Imported mail counts as unfetched until an app fetches it here.

@@ -369,3 +369,17 @@ func TestPositionBeyondTheEndOfAnEpochShowsALossOnce(t *testing.T) {
 		require.NoError(t, r.restartAfterLoss().CheckPositions(t.Context()))
 	})
 }
+
+func TestPublishedPositionCoversACommitWithoutACopy(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *recordNetwork) {
+		r := newTestRelay(t, network, threeWitnesses...).restart()
+		snapshotEnd := r.options.Store.GetPosition()
+		r.update(func(tx *store.Tx) error { return tx.AddUint(buildValueKey("mail"), 1) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.NoError(t, r.PublishPositions(ctx))
+		require.NoError(t, r.options.checkLastPosition(t.Context(), network.getRecord, "two.test", r.options.Store.GetPosition()))
+		_, isOutdated := errors.AsType[*OutdatedError](r.options.checkLastPosition(t.Context(), network.getRecord, "two.test", snapshotEnd))
+		require.True(t, isOutdated)
+	})
+}

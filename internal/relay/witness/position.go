@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync"
+	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/store"
@@ -16,6 +18,9 @@ import (
 // maxCheckedEpochs covers the restarts between a rollback and the first answer of a witness.
 const maxCheckedEpochs = 8
 
+// positionInterval separates the writes of PublishPositions.
+const positionInterval = 5 * time.Second
+
 const positionVersion = 1
 
 func formatPositionName(epoch api.Epoch) string {
@@ -24,6 +29,24 @@ func formatPositionName(epoch api.Epoch) string {
 
 func (o Options) buildPositionCopy(position api.Position) namedCopy {
 	return namedCopy{formatPositionName(position.Epoch), store.NewEncoder(positionVersion).PutUint(o.UIDSkip).Bytes(), position.Sequence}
+}
+
+// PublishPositions also writes the position after commits without a copy, until ctx ends. It then returns nil. It
+// is for three nodes, which skip no UIDs after a crash.
+func (c *Copies) PublishPositions(ctx context.Context) error {
+	var published api.Position
+	for c.options.Clock.Sleep(ctx, positionInterval) == nil {
+		if position := c.options.Store.GetPosition(); position != published {
+			local, _ := readState(ctx, c.options.Store) // The next commit repeats a failed write.
+			var writes sync.WaitGroup
+			for _, domain := range local.witnesses {
+				writes.Go(func() { c.writeCopies(ctx, domain, position, nil) })
+			}
+			writes.Wait()
+			published = position
+		}
+	}
+	return nil
 }
 
 // checkPosition returns an OutdatedError if witnessed lies beyond end, the store's last position in the same epoch.
