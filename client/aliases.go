@@ -190,7 +190,7 @@ type MailboxOnline = types.MailboxOnline
 //		// never decreases.
 //		Version uint32 `json:"version"`
 //		// LastSeen is the latest of: the arrival of a chat message from the contact, the
-//		// time of their vCard, and, to within a day, the user's last message to them.
+//		// import of their vCard, and, to within a day, the user's last message to them.
 //		LastSeen time.Time `json:"last_seen"`
 //		Blocked  bool      `json:"blocked"`
 //		// Bio is what a Delta Chat user says about themselves. It is untrusted.

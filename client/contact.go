@@ -20,8 +20,8 @@ func (c *Client) ExportContact() ([]byte, error) {
 }
 
 // ImportContacts stores the contacts of a vCard file, in one transaction. An
-// unusable card blocks no other. A contact counts as seen at the card's REV, or
-// else now. A card with an older relay list leaves the stored list as it is.
+// unusable card blocks no other. A contact counts as seen now, whatever the
+// card's REV. A card with an older relay list leaves the stored list as it is.
 func (c *Client) ImportContacts(reader io.Reader) (ImportResult, error) {
 	return c.device.ImportContacts(reader)
 }

@@ -278,7 +278,7 @@ var declarations = map[string]declaration{
 		names:   []string{"chat"},
 	},
 	"Client.ImportContacts": {
-		comment: "ImportContacts stores the contacts of a vCard file, in one transaction. An unusable card blocks no other. A contact counts as seen at the card's REV, or else now. A card with an older relay list leaves the stored list as it is.",
+		comment: "ImportContacts stores the contacts of a vCard file, in one transaction. An unusable card blocks no other. A contact counts as seen now, whatever the card's REV. A card with an older relay list leaves the stored list as it is.",
 		names:   []string{"reader"},
 	},
 	"Client.Join": {
@@ -429,7 +429,7 @@ var declarations = map[string]declaration{
 		comment: "Bio is what a Delta Chat user says about themselves. It is untrusted.",
 	},
 	"Contact.LastSeen": {
-		comment: "LastSeen is the latest of: the arrival of a chat message from the contact, the time of their vCard, and, to within a day, the user's last message to them.",
+		comment: "LastSeen is the latest of: the arrival of a chat message from the contact, the import of their vCard, and, to within a day, the user's last message to them.",
 	},
 	"Contact.Name": {
 		comment: "Name comes from a vCard or from the contact's newest message. It is not verified, and may be empty.",

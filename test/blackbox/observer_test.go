@@ -49,11 +49,11 @@ func newObserver(index int) *observer {
 	return &observer{address: address, key: must(openpgp.NewEntity("", "", address, config))}
 }
 
-func (o *observer) formatVCard(lastSeen time.Time) string {
+func (o *observer) formatVCard(revision time.Time) string {
 	var key bytes.Buffer
 	mustSucceed(o.key.Serialize(&key))
 	return fmt.Sprintf("BEGIN:VCARD\r\nVERSION:4.0\r\nFN:%[1]s\r\nEMAIL:%[1]s\r\nKEY:data:application/pgp-keys;base64,%s\r\nREV:%s\r\nEND:VCARD\r\n",
-		o.address, base64.StdEncoding.EncodeToString(key.Bytes()), lastSeen.UTC().Format("20060102T150405Z"))
+		o.address, base64.StdEncoding.EncodeToString(key.Bytes()), revision.UTC().Format("20060102T150405Z"))
 }
 
 // fetchUpdates adds the observer's new mail to the history.

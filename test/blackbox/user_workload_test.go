@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/client/store/storetest"
 )
 
 var (
@@ -132,11 +133,7 @@ func (n *localNetwork) createUsers(plans []userPlan, observers []*observer) ([]*
 	}
 	var observerCards string
 	for index, contact := range observers {
-		lastSeen := time.Now().AddDate(0, 0, -5*index)
-		if index == staleObserverIndex {
-			lastSeen = time.Now().AddDate(-3, -1, 0)
-		}
-		observerCards += contact.formatVCard(lastSeen)
+		observerCards += contact.formatVCard(time.Now().AddDate(0, 0, -10*index))
 		n.history.Observers[contact.address] = index != staleObserverIndex && index != blockedObserverIndex
 	}
 	forEachParallel(users, func(u *user) {
@@ -150,6 +147,8 @@ func (n *localNetwork) createUsers(plans []userPlan, observers []*observer) ([]*
 		if !u.hasNoContacts {
 			mustSucceed(errors.Join(must(profile.ImportContacts(strings.NewReader(cards))).Rejected...))
 			mustSucceed(profile.Block(must(profile.FindContact(observers[blockedObserverIndex].address)).Fingerprint))
+			stale := must(profile.FindContact(observers[staleObserverIndex].address))
+			mustSucceed(storetest.BackdateImport(u.devices[0].directory, stale.Fingerprint, time.Now().AddDate(-3, -1, 0)))
 		}
 		failures.add(n.linkDevices(u, profile, options))
 		mustSucceed(profile.Close())

@@ -98,9 +98,6 @@ type Progress struct {
 	Proposal *account.Change `json:"proposal,omitempty"`
 	// UnverifiedChange is a removal that this device saved while none of its relays answered.
 	UnverifiedChange api.ID `json:"unverified_change,omitempty"`
-	// AdoptionContactCount is the size of the address book when the device last adopted a sibling's
-	// change. It may have given those contacts the former list, so they are never too late for an update.
-	AdoptionContactCount int `json:"adoption_contact_count,omitempty"`
 	// Copies has an entry for each relay that keeps the account record.
 	Copies map[string]Copy `json:"copies,omitempty"`
 	// Locators has an entry for each record relay, and RecordRelaysCheckedAt is
@@ -160,8 +157,10 @@ func (a *Account) CorrectContactAges(contacts []Contact, deviceTime time.Time) [
 	}
 	contacts = slices.Clone(contacts)
 	for index := range contacts {
-		if lastSeen := contacts[index].LastSeen; !lastSeen.After(deviceTime) {
-			contacts[index].LastSeen = lastSeen.Add(lag)
+		for _, dated := range []*time.Time{&contacts[index].LastSeen, &contacts[index].ActiveAt} {
+			if !dated.After(deviceTime) {
+				*dated = dated.Add(lag)
+			}
 		}
 	}
 	return contacts

@@ -228,10 +228,17 @@ func (e *Evidence) Assess(a *Account, contactIndex *ContactIndex, answers []Answ
 	all.skip = all.skip.Subtract(e.listTagsWithoutSuccessor(contactIndex, all))
 	result.replaced = all.replaced.Subtract(all.replaced.Subtract(all.skip)).Subtract(contactIndex.blocked)
 	result.lacksExclusion = e.lacksExclusion(a, contactIndex, all.held, answers)
-	isOwed, skip := e.buildOwedFilter(a, now), slices.Concat(contactIndex.blocked, all.skip)
+	isOwed, skip := e.buildOwedFilter(a, contactIndex, now), slices.Concat(contactIndex.blocked, all.skip)
 	for _, contact := range contactIndex.eligible {
+		if !isOwed(contact) {
+			continue
+		}
+		if contact.revocationErr != nil && !contact.hasTarget(e.isDelivered) {
+			result.Contacts = append(result.Contacts, ContactView{Fingerprint: contact.Fingerprint, State: ContactRefused, FailingSince: cmp.Or(e.Unreached[contact.Fingerprint], now), Reason: contact.revocationErr.Error()})
+			continue
+		}
 		// A sibling has blocked a contact whose current addresses are all skipped.
-		if !isOwed(contact) || !slices.ContainsFunc(contact.current, func(target Target) bool { return !all.skip.Contains(target.Tag) }) {
+		if !slices.ContainsFunc(contact.current, func(target Target) bool { return !all.skip.Contains(target.Tag) }) {
 			continue
 		}
 		view := ContactView{Fingerprint: contact.Fingerprint, IsRedirected: e.Redirected[contact.Fingerprint]}
@@ -277,22 +284,22 @@ func digestTags(tags release.TagSet) string {
 	return hex.EncodeToString(sum[:12])
 }
 
-// buildOwedFilter leaves out two kinds of contacts that no upload has had: those who
-// turn up after the uploads have expired, and those who turn up after a change that
-// hid the list, because writing to an old address must not reveal the new one.
-func (e *Evidence) buildOwedFilter(a *Account, now time.Time) func(*taggedContact) bool {
-	summary, changedAt := a.State.GetRelease().Summary, a.State.GetLatestListTime()
-	isExpired := summary != nil && a.HaveUploadsExpired(now)
-	isHidden := len(e.Offered)+len(e.Delivered) > 0 &&
-		slices.ContainsFunc(a.State.ListChangesSince(changedAt.Add(-timing.UploadLifetime)), func(change account.Change) bool { return change.RetiresLocator })
+// buildOwedFilter leaves out the contacts that no upload has had, and that turn up after
+// this device has seen the uploads expire. It updates e.TimelyContactCount.
+func (e *Evidence) buildOwedFilter(a *Account, contactIndex *ContactIndex, now time.Time) func(*taggedContact) bool {
+	summary := a.State.GetRelease().Summary
+	if summary == nil || !a.HaveUploadsExpired(now) {
+		e.TimelyContactCount = nil
+	} else if e.TimelyContactCount == nil {
+		e.TimelyContactCount = new(contactIndex.contactCount)
+	}
 	return func(contact *taggedContact) bool {
-		isTooLate := isExpired && contact.index >= a.Progress.AdoptionContactCount
-		if contact.isTracked || !isTooLate && (!isHidden || !contact.LastSeen.After(changedAt)) {
+		if contact.isTracked || e.TimelyContactCount == nil || contact.index < *e.TimelyContactCount {
 			return true
 		}
 		return contact.hasTarget(func(target Target) bool {
 			return e.Offered.Contains(target.Tag) || e.Delivered.Contains(target.Tag) || e.Delivered.Contains(target.getDeliveryTag()) ||
-				summary != nil && summary.Undelivered.Contains(target.Tag) || a.State.GetRelease().CountReopenings(ComputeLateSenderScope(target.Tag)) > 0
+				summary.Undelivered.Contains(target.Tag) || a.State.GetRelease().CountReopenings(ComputeLateSenderScope(target.Tag)) > 0
 		})
 	}
 }

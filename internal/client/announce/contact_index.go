@@ -47,7 +47,7 @@ type ContactIndex struct {
 	contactCount int
 	// known has the addresses of all contacts, eligible or not, with and without counters.
 	known release.TagSet
-	// blocked and unblocked have the addresses of such contacts. A deleted one counts as blocked.
+	// blocked and unblocked have the addresses of such contacts. One who is deleted or whose key is revoked counts as blocked.
 	blocked, unblocked release.TagSet
 	// excluded has the targets of blocked.
 	excluded []Target
@@ -63,6 +63,8 @@ type taggedContact struct {
 	isTracked bool
 	// index is the position in the address book, which only grows at its end.
 	index int
+	// revocationErr is set if the contact's key is revoked.
+	revocationErr error
 }
 
 // NewContactIndex tags contacts, whose ages count from eligibilityTime.
@@ -73,6 +75,7 @@ func NewContactIndex(contacts []Contact, tagger *release.Tagger, shared account.
 	var excluded []Target
 	for index := range contacts {
 		contact := &contacts[index]
+		revocationErr := cert.CheckRevocation(contact.Certificate)
 		tagAddresses := func(addresses []address.Address) []Target {
 			targets := make([]Target, len(addresses))
 			for index, mailbox := range addresses {
@@ -84,7 +87,7 @@ func NewContactIndex(contacts []Contact, tagger *release.Tagger, shared account.
 				for counter := range target.Counter + 1 {
 					known = append(known, target.Tag.WithCounter(counter))
 				}
-				if targets[index] = target; contact.isExcluded() {
+				if targets[index] = target; contact.isExcluded() || revocationErr != nil {
 					blocked, excluded = append(blocked, target.Tag), append(excluded, target)
 				} else if contact.IsUnblocked {
 					unblocked = append(unblocked, target.Tag)
@@ -95,7 +98,7 @@ func NewContactIndex(contacts []Contact, tagger *release.Tagger, shared account.
 		candidates[index] = contact.Contact
 		current := contact.Addresses[:min(len(contact.Addresses), cert.MaxAddresses)]
 		all := tagAddresses(slices.Concat(current, contact.FormerAddresses))
-		tagged[contact.Fingerprint] = &taggedContact{Contact: contact, all: all, current: all[:len(current)], former: all[len(current):], index: index}
+		tagged[contact.Fingerprint] = &taggedContact{Contact: contact, all: all, current: all[:len(current)], former: all[len(current):], index: index, revocationErr: revocationErr}
 	}
 	contactIndex := &ContactIndex{excluded: excluded, contactCount: len(contacts), known: release.NewTagSet(known), blocked: release.NewTagSet(blocked), unblocked: release.NewTagSet(unblocked)}
 	for _, contact := range keyupdate.SelectEligible(candidates, eligibilityTime) {

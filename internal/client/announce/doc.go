@@ -31,8 +31,8 @@
 //     one whose relay is not dead.
 //   - Pending: neither. The current addresses are uploaded, and all former ones are skipped.
 //   - Left out: the contact is not eligible. Or no upload has had them, they have not written
-//     to a removed address, and they turn up either after a change that retired the locator or
-//     30 days after a change that the device knows.
+//     to a removed address, and they turn up after the device has seen the uploads expire, which
+//     is at least 30 days after the first upload.
 //
 // # Rules
 //

@@ -57,6 +57,9 @@ type Evidence struct {
 	// HasUsedSummary means that the summary has replaced missing evidence, although it lists no
 	// deliveries.
 	HasUsedSummary bool `json:"has_used_summary,omitempty"`
+	// TimelyContactCount is the size of the address book when this device first saw that the uploads have
+	// expired, or nil. It may have given those contacts the former list, however long it has been offline.
+	TimelyContactCount *int `json:"timely_contact_count,omitempty"`
 	// Reports has the last answer about the version from each of the account's relays.
 	Reports map[address.Address]Report `json:"reports,omitempty"`
 	// Published is the greatest release record of the version that the device has read. It shows

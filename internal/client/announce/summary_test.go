@@ -60,3 +60,14 @@ func TestSummaryIsBoundedAndTellsReachedContactsFromOthers(t *testing.T) {
 		require.Equal(t, expectedCount, len(slices.DeleteFunc(views, func(view ContactView) bool { return view.State != ContactNotUploaded })))
 	}
 }
+
+func TestOnlyAContactWhoTurnsUpAfterTheDeviceHasSeenTheExpiryIsLeftOut(t *testing.T) {
+	a, contacts := summarizeMove(t, 1, 1)
+	evidence, now := &Evidence{Version: a.State.RequiredVersion()}, firstMoveAt.Add(timing.UploadLifetime+time.Hour)
+	for expectedCount, name := range []cert.Fingerprint{"known while offline", "new"} {
+		contacts = append(contacts, Contact{Contact: keyupdate.Contact{Fingerprint: name, Addresses: []address.Address{"carol@up.test"}, LastSeen: firstMoveAt}})
+		contactIndex := NewContactIndex(contacts, failoverTagger, a.State.GetRelease(), firstMoveAt)
+		evidence.UseSummary(a, contactIndex)
+		require.Equal(t, expectedCount, evidence.Assess(a, contactIndex, nil, Timers{}, now).LeftOutCount, name)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
@@ -37,16 +38,22 @@ func (c *Service) DeleteContact(fingerprint profile.Fingerprint) error {
 // computeDeletionTime dates a deletion no earlier than anything on this device that can make contact count
 // as seen on a sibling, whose clock may be fast.
 func (c *Service) computeDeletionTime(tx *store.Tx, contact store.Contact) (time.Time, error) {
-	bounds := []time.Time{c.Clock.Now(), contact.LastSeen, contact.DeletedAt.Add(time.Millisecond)}
+	writtenAt, err := getLastGroupWritingTime(tx, func(state *group.Group) bool { return state.FindMember(contact.Fingerprint) != nil })
+	return slices.MaxFunc([]time.Time{c.Clock.Now(), contact.LastSeen, contact.ApprovedAt, contact.DeletedAt.Add(time.Millisecond), writtenAt}, time.Time.Compare), err
+}
+
+// getLastGroupWritingTime returns the date of the user's last message to a group that satisfies isSelected, or zero.
+func getLastGroupWritingTime(tx *store.Tx, isSelected func(*group.Group) bool) (last time.Time, err error) {
 	groups, err := tx.ListGroups()
 	for _, state := range groups {
-		if err == nil && state.FindMember(contact.Fingerprint) != nil {
+		if err == nil && isSelected(state) {
 			var writtenAt time.Time
-			writtenAt, err = tx.GetLastWritingTime(state.ID)
-			bounds = append(bounds, writtenAt)
+			if writtenAt, err = tx.GetLastWritingTime(state.ID); writtenAt.After(last) {
+				last = writtenAt
+			}
 		}
 	}
-	return slices.MaxFunc(bounds, time.Time.Compare), err
+	return last, err
 }
 
 // maxErasedListSize keeps the ErasedMessages of one contact within a mail, in bytes.
@@ -157,16 +164,19 @@ func backdateLastSeen(tx *store.Tx, contact store.Contact, deletedAt time.Time, 
 func (c *Service) eraseChat(tx *store.Tx, fingerprint profile.Fingerprint, deletedAt time.Time, isErased func(store.Message) bool) error {
 	contact, contactErr := contacts.RequireContact(tx, fingerprint)
 	rows, err := tx.ListChatRows(fingerprint.String())
-	if err := errors.Join(contactErr, err); err != nil {
+	writtenAt, groupErr := getLastGroupWritingTime(tx, func(state *group.Group) bool { return state.HasMember(fingerprint) })
+	if err := errors.Join(contactErr, err, groupErr); err != nil {
 		return err
 	}
-	hasMessages, isSeenSince := false, contact.LastSeen.After(deletedAt)
+	// Writing renews LastSeen and ApprovedAt only once a day, so they need not show a later message.
+	hasMessages, hasWrittenSince, isSeenSince := false, writtenAt.After(deletedAt), contact.LastSeen.After(deletedAt)
 	for _, row := range rows {
 		switch {
 		case row.Details.IsErasedWithContact:
 		case row.Kind == store.KindDeletion && row.Outgoing: // It must still reach the contact.
 		case !isErased(row):
 			hasMessages = hasMessages || row.Kind == store.KindShown
+			hasWrittenSince = hasWrittenSince || row.Kind == store.KindShown && row.Outgoing && row.SentAt.After(deletedAt)
 		default:
 			isSeenSince = isSeenSince && contact.LastSeen.Sub(row.StoredAt) > lastSeenDelay
 			err := c.deleteRow(tx, row)
@@ -179,10 +189,14 @@ func (c *Service) eraseChat(tx *store.Tx, fingerprint profile.Fingerprint, delet
 	if deletedAt = deletedAt.Truncate(time.Millisecond); !deletedAt.After(contact.DeletedAt) {
 		return nil
 	}
-	if contact.DeletedAt = deletedAt; hasMessages || isSeenSince {
+	if contact.DeletedAt = deletedAt; hasMessages || hasWrittenSince || isSeenSince {
 		contact.LastSeen = contact.OrderAfterDeletion(contact.LastSeen)
 	} else {
-		contact.LastSeen, contact.Bio = time.Time{}, ""
+		contact.ClearLastSeen()
+		contact.Bio = ""
+	}
+	if hasWrittenSince {
+		contact.ApprovedAt = contact.OrderAfterDeletion(contact.ApprovedAt)
 	}
 	return tx.PutContact(contact)
 }

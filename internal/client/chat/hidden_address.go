@@ -66,12 +66,13 @@ func listNewcomers(wasMember bool, state *group.Group, view *group.View, self pr
 
 // introduceUser sends the user's hidden certificate to the newcomers whom the incoming row has brought. It
 // travels with an empty reaction to row, which no program shows. The sender of row must be somebody who gets
-// the user's updates, and no member may be blocked: a newcomer who uses Delta Chat would tell them.
+// the user's updates, and no member may be blocked or deleted: a newcomer who uses Delta Chat would tell them.
 func (c *Service) introduceUser(tx *store.Tx, row store.Message, newcomers []profile.Fingerprint) error {
 	if len(newcomers) == 0 {
 		return nil
 	}
-	if stored, err := records.LoadAccount(tx); err != nil || stored.State.GetLocatorRotationID() == "" {
+	stored, err := records.LoadAccount(tx)
+	if err != nil || stored.State.GetLocatorRotationID() == "" {
 		return err
 	}
 	state, err := RequireGroup(tx, row.Group)
@@ -81,8 +82,9 @@ func (c *Service) introduceUser(tx *store.Tx, row store.Message, newcomers []pro
 	if isBlocked, err := hasBlockedMember(tx, state); err != nil || isBlocked {
 		return err
 	}
+	policy := contacts.NewAddressPolicy(stored.State)
 	for _, member := range state.ListMembers() {
-		if contact, _, err := tx.GetContact(member); err != nil || contact.IsDeleted() || member == row.Contact && contact.LastSeen.IsZero() {
+		if contact, _, err := tx.GetContact(member); err != nil || (member == row.Contact || policy.WasDeleted(contact)) && !policy.MayLearnAddress(contact) {
 			return err
 		}
 	}
@@ -105,14 +107,4 @@ func HasCurrentRecipient(tx *store.Tx, message *pgpmime.Received) (bool, error) 
 	return slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool {
 		return !mailbox.Draining && slices.Contains(ListKnownAddresses(message), mailbox.Address)
 	}), err
-}
-
-// isListHiddenFromSender reports whether message names only addresses from before the
-// locator was retired. Such a message must not make its sender eligible for updates.
-func isListHiddenFromSender(tx *store.Tx, message *pgpmime.Received) (bool, error) {
-	if isCurrent, err := HasCurrentRecipient(tx, message); err != nil || isCurrent {
-		return false, err
-	}
-	a, err := records.LoadAccount(tx)
-	return err == nil && a.State.IsListHiddenFromWriter(ListKnownAddresses(message)), err
 }

@@ -114,7 +114,11 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 	if err != nil {
 		return err
 	}
-	isHidden, err := isListHiddenFromSender(tx, received)
+	sender, _, err := tx.GetContact(received.Sender.Fingerprint())
+	if err != nil {
+		return err
+	}
+	eligibility, isHidden, err := c.Contacts.DeriveMailEligibility(tx, sender, ListKnownAddresses(received), incoming.ArrivedAt)
 	if err != nil {
 		return err
 	}
@@ -122,8 +126,10 @@ func (c *Service) recordSender(tx *store.Tx, incoming *IncomingMail, row store.M
 	isUnseen, isStranger := row.Kind != store.KindShown && !isJoinRequest(received.Headers), false
 	_, err = c.Contacts.MergeCertificate(tx, received.Sender, types.SourceChat, func(contact *store.Contact) {
 		if isStranger = contact.LastSeen.IsZero() && contact.DeletedAt.IsZero(); isStranger && (isHidden || isUnseen) {
-			seenAt = time.Time{} // The stranger gets updates once the user writes to them.
+			seenAt, eligibility = time.Time{}, store.Eligibility{} // The stranger gets updates once the user writes to them.
 		}
+		eligibility.ActiveAt = seenAt
+		contact.MergeEligibility(eligibility)
 		c.Contacts.ApplyDescription(contact, contacts.Description{Address: received.From, Name: profile.NormalizeName(received.FromName), Date: received.GetSigningTime()})
 		if row.Kind == store.KindShown && received.Headers[headerIsFile] == "" {
 			contact.Bio = truncateText(received.Bio, maxBioSize)

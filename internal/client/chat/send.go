@@ -126,13 +126,17 @@ func (c *Service) recordWriting(tx *store.Tx, row store.Message, recipients []pr
 	if row.Kind == store.KindDeletion {
 		return nil // It outlasts the deletion of the contact, and must not undo that on a sibling.
 	}
+	writing := contacts.Writing{Recipients: recipients}
+	if !arrivedAt.IsZero() {
+		writing.SiblingSentAt = row.SentAt
+	}
 	if row.Group == "" {
-		_, err := c.Contacts.RecordWriting(tx, recipients, lastSeenInterval, time.Time{}, false)
+		_, err := c.Contacts.RecordWriting(tx, writing, lastSeenInterval)
 		return err
 	}
 	// A contact's deletion is dated no earlier than the user's group messages that precede it.
-	writtenAt := slices.MaxFunc([]time.Time{row.SentAt, arrivedAt.Add(-maxWritingAge)}, time.Time.Compare)
-	undeleted, err := c.Contacts.RecordWriting(tx, recipients, lastSeenInterval, writtenAt, !arrivedAt.IsZero())
+	writing.At, writing.YieldsToDeletion = slices.MaxFunc([]time.Time{row.SentAt, arrivedAt.Add(-maxWritingAge)}, time.Time.Compare), !arrivedAt.IsZero()
+	undeleted, err := c.Contacts.RecordWriting(tx, writing, lastSeenInterval)
 	if err != nil || len(undeleted) == 0 || !arrivedAt.IsZero() {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/vcard"
 )
@@ -57,8 +58,8 @@ func (c *Service) ExportContact() ([]byte, error) {
 }
 
 // ImportContacts stores the contacts of a vCard file, in one transaction. An
-// unusable card blocks no other. A contact counts as seen at the card's REV, or
-// else now. A card with an older relay list leaves the stored list as it is, and no
+// unusable card blocks no other. A contact counts as seen now, and as active at the
+// card's REV. A card with an older relay list leaves the stored list as it is, and no
 // card replaces a name that the user gave. The file may instead hold OpenPGP keys
 // and revocations of contacts' keys.
 func (c *Service) ImportContacts(reader io.Reader) (types.ImportResult, error) {
@@ -86,10 +87,7 @@ func (c *Service) ImportContacts(reader io.Reader) (types.ImportResult, error) {
 				result.Rejected = append(result.Rejected, fmt.Errorf("card %q holds this profile's own key", card.Name))
 				continue
 			}
-			seenAt := card.Revision
-			if seenAt.IsZero() || seenAt.After(now) {
-				seenAt = now
-			}
+			revisedAt := clock.Earliest(card.Revision, now)
 			contact, err := c.MergeCertificate(tx, card.Certificate, types.SourceVCard, func(contact *store.Contact) {
 				setCardName(contact, profile.NormalizeName(card.Name))
 				merged, err := card.Certificate, error(nil)
@@ -101,11 +99,13 @@ func (c *Service) ImportContacts(reader io.Reader) (types.ImportResult, error) {
 					_, card.Address, _ = cert.SplitUserID(merged.UserID())
 				}
 				// In a tie with a message, the card wins.
-				c.ApplyDescription(contact, Description{Address: card.Address, Date: seenAt.Add(time.Millisecond)})
-				if contact.IsDeleted() {
-					seenAt = contact.OrderAfterDeletion(now)
+				c.ApplyDescription(contact, Description{Address: card.Address, Date: revisedAt.Add(time.Millisecond)})
+				imported := store.Eligibility{ApprovedAt: contact.OrderAfterDeletion(now)}
+				if !card.Revision.IsZero() {
+					imported.ActiveAt = revisedAt
 				}
-				AdvanceLastSeen(contact, card.Address, seenAt)
+				contact.MergeEligibility(imported)
+				AdvanceLastSeen(contact, card.Address, imported.ApprovedAt)
 			})
 			if err != nil {
 				return err

@@ -2,9 +2,10 @@
 //
 // # When a contact is seen
 //
-// Only contacts seen within 3 years get updates.
+// Only contacts seen within 3 years get updates. Of more than 5,000, the most recently active do. That
+// is the same time, except that an import counts at the card's REV, and not at all without one.
 //
-//   - A vCard creates a contact, seen at the card's REV or else now.
+//   - A vCard creates a contact, seen at its import.
 //   - A new signed message creates a contact, seen on arrival. That is undone if a stranger
 //     deletes all their messages before the user writes to them, imports them or edits them.
 //   - The user's message counts when it is written.
@@ -21,6 +22,16 @@
 // that the user gave wins over any vCard, and a vCard over the name in the contact's newest
 // message.
 //
+// # Who may learn a hidden address
+//
+// [AddressPolicy] decides that. Once the locator is retired, a contact needs one of these since their
+// last deletion:
+//
+//   - The user's approval: an import, a message, or a move that retires the locator on a device that
+//     would have updated the contact.
+//   - A message to an address of the locator that was current then. The device notes the locator and the
+//     time of the first such message, and compares that with the retirements that it learns of later.
+//
 // # Blocking and deleting
 //
 // The relay list of a blocked contact is still followed. With linked devices, a block spares
@@ -30,13 +41,17 @@
 //
 // A deletion erases the messages that the deleting device had, whatever the clocks say. It also
 // erases earlier ones that this device had missed, once a comparison with a sibling reveals
-// them. Any other message, such as one that still waits in a mailbox, keeps the contact.
+// them. Any other message, such as one that still waits in a mailbox, keeps the contact. A restored
+// profile without an older sibling takes the deletions from the account record, and keeps those chats.
 //
 // # Mail between devices
 //
 // A synced contact is a JSON object with these fields:
 //
 //   - certificate (base64), and last_seen (RFC 3339), of which the later wins.
+//   - eligibility, with approved_at and active_at, of which the later wins, and first_mail_at, which
+//     maps the rotation ID of a locator to the earliest time after the deletion. Without eligibility,
+//     as from an earlier release, last_seen approves a contact whom the receiver has not seen.
 //   - name and name_revision, blocked and block_revision. The greater revision wins; in a tie,
 //     the greater name and the block. A new revision is the time in Unix milliseconds, or the
 //     previous one plus 1 if that is greater.

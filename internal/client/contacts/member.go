@@ -43,6 +43,7 @@ func extendForAwaitedKey(tx *store.Tx, certificate *cert.Certificate, edit func(
 			edit(contact)
 		}
 		AdvanceLastSeen(contact, awaited.Address, awaited.LastSeen)
+		contact.MergeEligibility(store.Eligibility{ApprovedAt: awaited.LastSeen, ActiveAt: awaited.LastSeen})
 	}, nil
 }
 
@@ -68,33 +69,46 @@ func (c *Service) GetLastSeenTime(tx *store.Tx, arrivedAt time.Time) (time.Time,
 	return now, nil
 }
 
+// Writing is a message by the user.
+type Writing struct {
+	Recipients []profile.Fingerprint
+	// At is when it counts for LastSeen, or zero for now. SiblingSentAt is the date of a sibling's message, or zero.
+	At, SiblingSentAt time.Time
+	// YieldsToDeletion means that it undoes no deletion since At.
+	YieldsToDeletion bool
+}
+
 // RecordWriting is called when the user writes to recipients, who then hold the user's
-// addresses and so need the user's updates. It renews each LastSeen older than maxAge.
-// writtenAt is zero for now. The writing of a sibling undoes no deletion since. It returns the contacts
-// whose deletion it has undone.
-func (c *Service) RecordWriting(tx *store.Tx, recipients []profile.Fingerprint, maxAge time.Duration, writtenAt time.Time, isBySibling bool) (undeleted []profile.Fingerprint, err error) {
+// addresses and so need the user's updates. It renews each of their times that is older than maxAge. It
+// returns the contacts whose deletion it has undone.
+func (c *Service) RecordWriting(tx *store.Tx, writing Writing, maxAge time.Duration) (undeleted []profile.Fingerprint, err error) {
 	now, err := c.GetLastSeenTime(tx, time.Time{})
 	if err != nil {
 		return nil, err
 	}
-	if isBySibling || now.Sub(writtenAt) < maxAge { // Otherwise GetLastSeenTime has corrected the device's clock.
-		now = clock.Earliest(now, writtenAt)
+	if writing.YieldsToDeletion || now.Sub(writing.At) < maxAge { // Otherwise GetLastSeenTime has corrected the device's clock.
+		now = clock.Earliest(now, writing.At)
 	}
-	for _, recipient := range recipients {
+	// The sibling may have deleted the contact since, and have dated that by its own clock.
+	approvedAt := clock.Earliest(now, writing.SiblingSentAt)
+	for _, recipient := range writing.Recipients {
 		if err := confirmLastSeen(tx, recipient); err != nil {
 			return nil, err
 		}
 		contact, found, err := tx.GetContact(recipient)
 		switch {
 		case err != nil || recipient == c.Fingerprint():
-		case isBySibling && !writtenAt.After(contact.DeletedAt):
+		case writing.YieldsToDeletion && !writing.At.After(contact.DeletedAt):
 		case !found:
 			err = tx.PutAwaitedKey(store.AwaitedKey{Fingerprint: recipient, LastSeen: now})
-		case contact.LastSeen.Before(now.Add(-maxAge)):
+		case contact.ActiveAt.Before(now.Add(-maxAge)) || contact.ApprovedAt.Before(approvedAt.Add(-maxAge)) || !contact.IsApproved():
 			if contact.IsDeleted() {
 				undeleted = append(undeleted, recipient)
 			}
-			contact.LastSeen = contact.OrderAfterDeletion(now)
+			if contact.LastSeen.Before(now.Add(-maxAge)) {
+				contact.LastSeen = contact.OrderAfterDeletion(now)
+			}
+			contact.MergeEligibility(store.Eligibility{ApprovedAt: contact.OrderAfterDeletion(approvedAt), ActiveAt: now})
 			err = tx.PutContact(contact)
 			tx.NotifyWatcher()
 		}

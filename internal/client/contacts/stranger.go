@@ -2,7 +2,6 @@ package contacts
 
 import (
 	"errors"
-	"time"
 
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -50,7 +49,7 @@ func WithdrawStrangerMessage(tx *store.Tx, row store.Message) error {
 	if err != nil {
 		return err
 	}
-	contact.LastSeen = time.Time{}
+	contact.ClearLastSeen()
 	tx.NotifyWatcher()
 	return errors.Join(tx.PutContact(contact), tx.DeleteState(name))
 }

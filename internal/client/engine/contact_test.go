@@ -11,11 +11,13 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/format/vcard"
 )
 
-func TestImportSetsLastSeenFromRevision(t *testing.T) {
+func TestImportCountsAsSeenAndRanksByRevision(t *testing.T) {
 	d := newOfflineDevice(t)
 	dated, undated, future := certtest.NewUser(t, "a@relay.test"), certtest.NewUser(t, "b@relay.test"), certtest.NewUser(t, "c@relay.test")
 	start := d.Clock.Now().Truncate(time.Second)
@@ -29,14 +31,18 @@ func TestImportSetsLastSeenFromRevision(t *testing.T) {
 	if len(result.Contacts) != 4 || len(result.Rejected) != 1 {
 		t.Errorf("result = %+v, expected only the own card to be rejected", result)
 	}
-	if lastSeen := d.mustGetContact(dated).LastSeen; !lastSeen.Equal(revision) {
-		t.Errorf("last seen = %v, expected %v", lastSeen, revision)
+	var activeTimes []time.Time
+	for _, user := range []certtest.User{dated, undated, future} {
+		contact, err := profile.Read(d.Profile, func(tx *store.Tx) (store.Contact, error) {
+			return contacts.RequireContact(tx, user.Identity.Fingerprint())
+		})
+		require.NoError(t, err)
+		require.WithinRange(t, contact.LastSeen, start, d.Clock.Now(), user.Address)
+		activeTimes = append(activeTimes, contact.ActiveAt)
 	}
-	for _, user := range []certtest.User{undated, future} {
-		if lastSeen := d.mustGetContact(user).LastSeen; lastSeen.Before(start) || lastSeen.After(d.Clock.Now()) {
-			t.Errorf("%s: last seen = %v, expected the time of the import", user.Address, lastSeen)
-		}
-	}
+	require.WithinDuration(t, revision, activeTimes[0], 0)
+	require.Zero(t, activeTimes[1])
+	require.WithinRange(t, activeTimes[2], start, d.Clock.Now())
 }
 
 func TestKeyWithoutRelayListUsesAddressOfCard(t *testing.T) {

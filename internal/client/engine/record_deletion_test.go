@@ -13,7 +13,7 @@ import (
 	"example.org/vostok/internal/testutil"
 )
 
-func TestDeletionInTheAccountRecordEndsWithAMessageOrANewDevice(t *testing.T) {
+func TestDeletionInTheAccountRecordEndsOnlyWithAMessage(t *testing.T) {
 	testutil.SkipIfShort(t)
 	relays, alice, bob := startChat(t, 2)
 	relays.Clock().Jump(time.Minute)
@@ -38,5 +38,6 @@ func TestDeletionInTheAccountRecordEndsWithAMessageOrANewDevice(t *testing.T) {
 	requireDeletion("on a linked device", alice.linkSibling(), true)
 	alice.sendText(bob, "1", types.MessageStateSubmitted)
 	requireDeletion("after a message", alice, false)
-	requireDeletion("on a new device without an older one", alice.restoreFrom(backup, false), false)
+	restored := alice.restoreFrom(backup, false)
+	requireDeletion("on a new device without an older one", restored, true)
 }

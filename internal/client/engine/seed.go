@@ -70,6 +70,7 @@ func Seed(directory string, content SeedProfile, options types.Options) (*Client
 			contact := store.Contact{
 				Fingerprint: seed.Fingerprint, Certificate: seed.Certificate, Addresses: seed.List.Addresses, Version: seed.List.Version,
 				Name: seed.Name, LastSeen: seed.LastSeen, Blocked: seed.Blocked, FormerAddresses: seed.FormerAddresses,
+				Eligibility: store.Eligibility{ApprovedAt: seed.LastSeen, ActiveAt: seed.LastSeen},
 			}
 			if err := tx.PutContact(contact); err != nil {
 				return err

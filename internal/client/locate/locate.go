@@ -80,7 +80,9 @@ func (s *Service) reconcile(ctx context.Context, watcher *Watcher) (next time.Ti
 		}
 	}
 	_, next = lookups.Plan(causes.numbers, watcher.listWatched(), false, start)
-	return clock.Earliest(next, watcher.getNextChangeTime()), s.Store.Update(ctx, func(tx *store.Tx) error { return profile.SaveJSONState(tx, stateName, lookups) })
+	return clock.Earliest(next, watcher.getNextChangeTime()), s.Store.Update(ctx, func(tx *store.Tx) error {
+		return errors.Join(profile.SaveJSONState(tx, stateName, lookups), dropAnswered(tx, due, unresolved))
+	})
 }
 
 // lookUpRequested makes the lookups of store.Tx.RequestLookup. A user with only stock relays
@@ -121,12 +123,16 @@ func (s *Service) listCauses(ctx context.Context) (causes lookupCauses, lookups 
 	err = s.Store.View(ctx, func(tx *store.Tx) error {
 		stored, stateErr := profile.LoadJSONState[ledger.Lookups](tx, stateName)
 		maps.Copy(lookups, stored)
+		unanswered, unansweredErr := profile.LoadJSONState[[]profile.Fingerprint](tx, unansweredStateName)
+		for _, contact := range unanswered {
+			causes.numbers[contact]++
+		}
 		open, err := tx.ListUnconfirmedDeliveries(true)
 		for _, deliveries := range open {
 			causes.numbers[deliveries.Contact] += deliveries.NewestMessage
 			causes.hasChat[deliveries.Contact] = true
 		}
-		return cmp.Or(stateErr, err)
+		return cmp.Or(stateErr, unansweredErr, err)
 	})
 	return causes, lookups, err
 }
@@ -138,6 +144,8 @@ type query struct {
 	locator locator.Locator
 	// isWatched is true while every record relay that was asked has answered, and is watched.
 	isWatched bool
+	// answerCount and failureCount count the record relays that were asked.
+	answerCount, failureCount int
 	// hiddenRelays are asked only if no other record relay answers. They may know the key from
 	// the user's earlier lookups, and would see which relay the user has moved to.
 	hiddenRelays []string
@@ -267,6 +275,9 @@ func (s *Service) applyResults(ctx context.Context, batch []query, results []api
 		}
 		if results[index].Error == nil {
 			query.hiddenRelays = nil
+			query.answerCount++
+		} else {
+			query.failureCount++
 		}
 		query.isWatched = query.isWatched && results[index].IsWatched && results[index].Error == nil
 		unresolved = append(unresolved, query)

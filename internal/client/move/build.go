@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
+	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/keyupdate"
@@ -86,35 +87,45 @@ func (c *Service) newUpload(a *announce.Account, step announce.Step) (upload api
 	return upload, err
 }
 
-func (c *Service) readContacts(ctx context.Context) (contacts []announce.Contact, err error) {
+// readContacts returns the address book. A contact who may not learn the user's addresses counts as never seen.
+func (c *Service) readContacts(ctx context.Context) (all []announce.Contact, err error) {
 	err = c.Store.View(ctx, func(tx *store.Tx) error {
+		policy, err := contacts.LoadAddressPolicy(tx)
+		if err != nil {
+			return err
+		}
 		return c.Records.ScanContactsWithExclusions(tx, func(row store.Contact) error {
-			contacts = append(contacts, announce.Contact{
-				Contact: keyupdate.Contact{
-					Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, LastSeen: row.LastSeen, Blocked: row.Blocked,
-				},
-				FormerAddresses: row.FormerAddresses, Version: row.Version,
-				IsUnblocked: !row.Blocked && (row.BlockRevision != 0 || !row.DeletedAt.IsZero()), IsDeleted: row.IsDeleted(),
-			})
+			contact := announce.Contact{
+				Contact:         keyupdate.Contact{Fingerprint: row.Fingerprint, Certificate: row.Certificate, Addresses: row.Addresses, Blocked: row.Blocked},
+				FormerAddresses: row.FormerAddresses, Version: row.Version, IsDeleted: row.IsDeleted(),
+			}
+			if policy.MayLearnAddress(row) {
+				contact.LastSeen, contact.ActiveAt = row.LastSeen, row.ActiveAt
+				contact.IsUnblocked = row.BlockRevision != 0 || !row.DeletedAt.IsZero()
+			} else {
+				// An upload may still have them from before their deletion.
+				contact.IsDeleted = contact.IsDeleted || policy.WasDeleted(row)
+			}
+			all = append(all, contact)
 			return nil
 		})
 	})
-	return contacts, err
+	return all, err
 }
 
 // buildChunks encrypts sessionKey to each address of recipients. Each result has the
 // recipients of one chunk, in random order, and neither a key ID nor a payload.
 func (p *reconciliation) buildChunks(sessionKey keyupdate.SessionKey, recipients []announce.Recipient) ([]api.Group, error) {
-	contacts := make([]keyupdate.Contact, len(recipients))
+	candidates := make([]keyupdate.Contact, len(recipients))
 	key, ids := account.NewDeliveryKey(p.Identity), make([][]api.DeliveryID, len(recipients))
 	for index, recipient := range recipients {
-		contacts[index] = recipient.Contact
+		candidates[index] = recipient.Contact
 		ids[index] = recipient.ListIDs(key, p.evidence.Version)
 	}
-	chunks, skipped, err := keyupdate.BuildChunks(sessionKey, contacts, p.getTime(), rand.Reader)
+	chunks, skipped, err := keyupdate.BuildChunks(sessionKey, candidates, p.getTime(), rand.Reader)
 	if len(skipped) > 0 {
 		p.Logger.Warn("contacts without a usable key get no update", "count", len(skipped), "first_cause", skipped[0].Reason)
-		p.evidence.MarkUnusable(contacts, skipped)
+		p.evidence.MarkUnusable(candidates, skipped)
 	}
 	groups := make([]api.Group, len(chunks))
 	for index, chunk := range chunks {

@@ -8,6 +8,7 @@ import (
 	"example.org/vostok/internal/client/account"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
@@ -119,12 +120,12 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	switch {
 	case len(scopes) > 0 && message.Date.Before(expiredAt):
 		return nil
-	case len(scopes) > 0 && contact.LastSeen.After(expiredAt):
+	case len(scopes) > 0 && contact.ActiveAt.After(expiredAt):
 		return nil // The contact's earlier message had this effect, or made them a late contact.
-	case len(scopes) == 0 && a.HaveUploadsExpired(now) && !a.State.IsListHiddenFromWriter(chat.ListKnownAddresses(message)):
+	case len(scopes) == 0 && a.HaveUploadsExpired(now):
 		// Otherwise the sender would be left out, although their message came during the drain.
 		sender, _, err := tx.GetContact(message.Sender.Fingerprint())
-		if err != nil || sender.LastSeen.IsZero() {
+		if err != nil || !contacts.NewAddressPolicy(a.State).MayLearnAddress(sender) {
 			return err
 		}
 		for _, mailbox := range sender.Addresses {

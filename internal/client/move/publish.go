@@ -16,7 +16,9 @@ func (c *Service) storeProposal(ctx context.Context, state *account.State, id ap
 	index := slices.IndexFunc(state.Changes, func(change account.Change) bool { return change.ID == id })
 	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
 		tx.Notify(store.TopicContact) // Run waits for announcementLockName, and adopts the proposal if this process dies.
-		a.Progress.Proposal = &state.Changes[index]
+		if a.Progress.Proposal = &state.Changes[index]; a.Progress.Proposal.RetiresLocator {
+			return c.Outgoing.Contacts.ApproveCurrentContacts(tx)
+		}
 		return nil
 	})
 }

@@ -47,6 +47,8 @@ type SyncedContact struct {
 	DeletedAt     time.Time       `json:"deleted_at,omitzero"`
 	// DescribedAt orders Address, and a Name without a revision.
 	DescribedAt time.Time `json:"described_at,omitzero"`
+	// Eligibility is nil from an earlier release.
+	Eligibility *store.Eligibility `json:"eligibility,omitempty"`
 	// Erased has the messages that the deletions of the contact have erased.
 	Erased *chat.ErasedMessages `json:"erased,omitempty"`
 }
@@ -54,7 +56,7 @@ type SyncedContact struct {
 // NewSyncedContact returns the state of contact, without its deletion.
 func NewSyncedContact(contact store.Contact) SyncedContact {
 	synced := SyncedContact{
-		Certificate: contact.Certificate, LastSeen: contact.LastSeen, DescribedAt: contact.DescribedAt,
+		Certificate: contact.Certificate, LastSeen: contact.LastSeen, DescribedAt: contact.DescribedAt, Eligibility: &contact.Eligibility,
 		Name: contact.Name, NameRevision: contact.NameRevision,
 		Blocked: contact.Blocked, BlockRevision: contact.BlockRevision,
 	}
@@ -80,6 +82,13 @@ func (s SyncedContact) mergeInto(contact *store.Contact, service *contacts.Servi
 		description = contacts.Description{Address: s.Address, Date: s.LastSeen}
 	}
 	service.ApplyDescription(contact, description)
+	switch {
+	case !s.LastSeen.After(contact.DeletedAt):
+	case s.Eligibility != nil:
+		contact.MergeEligibility(*s.Eligibility)
+	case contact.LastSeen.IsZero():
+		contact.MergeEligibility(store.Eligibility{ApprovedAt: s.LastSeen, ActiveAt: s.LastSeen})
+	}
 	contacts.AdvanceLastSeen(contact, s.Address, s.LastSeen)
 	isOutdated := s.NameRevision == 0 && contact.Name != "" && s.DescribedAt.Before(contact.DescribedAt)
 	if !isOutdated && cmp.Or(cmp.Compare(s.NameRevision, contact.NameRevision), cmp.Compare(s.Name, contact.Name)) > 0 {

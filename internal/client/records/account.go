@@ -62,9 +62,6 @@ func LoadAccount(tx *store.Tx) (*StoredAccount, error) {
 // SaveAccount writes what changed since loadAccount, and keeps the published
 // certificate and mailboxes in step with it.
 func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
-	if err := stored.countContactsAtAdoption(tx); err != nil {
-		return err
-	}
 	if _, err := expireDrains(tx, &stored.Account, c.GetCorrectedTime(&stored.Account)); err != nil {
 		return err
 	}
@@ -90,31 +87,17 @@ func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
 	}
 	if stage := stored.GetStage(); stage != announce.StageUnchanged && (stage != stored.stage || version != stored.version) {
 		tx.NotifyWatcher()
-		c.EmitOnCommit(tx, types.AnnouncementChanged{Version: version, State: types.ChangeState(stage), IsFromOtherDevice: stored.hasAdoptedAddresses(false)})
+		c.EmitOnCommit(tx, types.AnnouncementChanged{Version: version, State: types.ChangeState(stage), IsFromOtherDevice: stored.hasAdoptedAddresses()})
 	}
 	c.emitReplacements(tx, stored)
 	return nil
 }
 
-// hasAdoptedAddresses reports whether another device's change has altered the list since LoadAccount.
-func (s *StoredAccount) hasAdoptedAddresses(countsAutomatic bool) bool {
+// hasAdoptedAddresses reports whether another device's manual change has altered the list since LoadAccount.
+func (s *StoredAccount) hasAdoptedAddresses() bool {
 	loaded := account.State{Changes: s.changes}
 	return !slices.Equal(loaded.ListAddresses(), s.State.ListAddresses()) && slices.ContainsFunc(s.State.Changes, func(change account.Change) bool {
-		return change.ID != s.Progress.OwnChange && !s.hadChange(change.ID) && (countsAutomatic || !change.IsAutomatic())
-	})
-}
-
-// countContactsAtAdoption sets Progress.AdoptionContactCount. A change that retires the locator
-// does not, because the device may have taken strangers who wrote to an old address for contacts.
-func (s *StoredAccount) countContactsAtAdoption(tx *store.Tx) error {
-	loaded := account.State{Changes: s.changes}
-	if s.State.Version() == s.version || !s.hasAdoptedAddresses(true) || loaded.GetLocatorRotationID() != s.State.GetLocatorRotationID() {
-		return nil
-	}
-	s.Progress.AdoptionContactCount = 0
-	return tx.ScanContacts(func(store.Contact) error {
-		s.Progress.AdoptionContactCount++
-		return nil
+		return change.ID != s.Progress.OwnChange && !s.hadChange(change.ID) && !change.IsAutomatic()
 	})
 }
 

@@ -2,6 +2,7 @@ package records
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -37,37 +38,40 @@ func (c *Service) ScanContactsWithExclusions(tx *store.Tx, visit func(store.Cont
 		return err
 	}
 	blocks, deletions := indexByContact(stored.State.Blocks), indexByContact(stored.State.Deletions)
-	if err := c.dropUndoneDeletions(tx, stored.State, deletions); err != nil {
+	if err := dropUndoneDeletions(tx, deletions); err != nil {
 		return err
 	}
 	return tx.ScanContacts(func(row store.Contact) error {
 		if block := blocks[row.Fingerprint]; block.Overrides(row.BlockRevision) {
 			row.Blocked, row.BlockRevision = block.IsBlocked, block.Revision
 		}
-		deletion := deletions[row.Fingerprint]
-		if deletedAt := time.UnixMilli(deletion.Revision); deletion.IsBlocked && deletedAt.After(row.DeletedAt) && !row.LastSeen.After(deletedAt) {
-			row.DeletedAt, row.LastSeen = deletedAt, time.Time{}
-		}
+		applyDeletion(&row, deletions[row.Fingerprint])
 		return visit(row)
 	})
 }
 
-// dropUndoneDeletions removes those that precede a message in the contact's chat, or every linked device. A
-// restored profile lists the contacts of its backup until a sibling deletes them, so without one it must update them.
-func (c *Service) dropUndoneDeletions(tx *store.Tx, state *account.State, deletions map[cert.Fingerprint]account.Block) error {
+// dropUndoneDeletions removes those that precede a message in the contact's chat.
+func dropUndoneDeletions(tx *store.Tx, deletions map[cert.Fingerprint]account.Block) error {
 	for contact, deletion := range deletions {
 		last, found, err := tx.GetLastShownMessage(contact.String())
 		if err != nil {
 			return err
 		}
-		hasOlderDevice := slices.ContainsFunc(state.Devices, func(device account.Device) bool {
-			return state.IsLinked(device) && !device.Reserved && int64(device.LinkedAt) <= deletion.Revision
-		})
-		if found && last.StoredAt.UnixMilli() > deletion.Revision || !hasOlderDevice {
+		if found && last.StoredAt.UnixMilli() > deletion.Revision {
 			delete(deletions, contact)
 		}
 	}
 	return nil
+}
+
+// applyDeletion reports whether deletion is new to contact, who has not been seen since.
+func applyDeletion(contact *store.Contact, deletion account.Block) (isApplied bool) {
+	deletedAt := time.UnixMilli(deletion.Revision)
+	if isApplied = deletion.IsBlocked && deletedAt.After(contact.DeletedAt) && !contact.LastSeen.After(deletedAt); isApplied {
+		contact.DeletedAt = deletedAt
+		contact.ClearLastSeen()
+	}
+	return isApplied
 }
 
 func indexByContact(blocks []account.Block) map[cert.Fingerprint]account.Block {
@@ -78,19 +82,33 @@ func indexByContact(blocks []account.Block) map[cert.Fingerprint]account.Block {
 	return index
 }
 
-// ListUnadoptedBlocks returns the contacts whose block the account state changes, with that change.
+// ListUnadoptedBlocks returns the contacts whose block the account state changes, with that change. That includes
+// the deletions that precede every linked device, since no sibling can confirm those to a restored profile.
 func ListUnadoptedBlocks(tx *store.Tx) (changed []store.Contact, err error) {
 	stored, err := LoadAccount(tx)
 	if err != nil {
 		return nil, err
 	}
-	for _, block := range stored.State.Blocks {
-		contact, found, err := tx.GetContact(block.Contact)
+	blocks, deletions := indexByContact(stored.State.Blocks), indexByContact(stored.State.Deletions)
+	maps.DeleteFunc(deletions, func(_ cert.Fingerprint, deletion account.Block) bool {
+		return !deletion.IsBlocked || slices.ContainsFunc(stored.State.Devices, func(device account.Device) bool {
+			return stored.State.IsLinked(device) && !device.Reserved && int64(device.LinkedAt) <= deletion.Revision
+		})
+	})
+	if err := dropUndoneDeletions(tx, deletions); err != nil {
+		return nil, err
+	}
+	for _, fingerprint := range slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(blocks)), maps.Keys(deletions))))) {
+		contact, found, err := tx.GetContact(fingerprint)
 		if err != nil {
 			return nil, err
 		}
-		if found && block.Overrides(contact.BlockRevision) && (contact.Blocked != block.IsBlocked || contact.BlockRevision != block.Revision) {
+		block := blocks[fingerprint]
+		isNewBlock := block.Overrides(contact.BlockRevision) && (contact.Blocked != block.IsBlocked || contact.BlockRevision != block.Revision)
+		if isNewBlock {
 			contact.Blocked, contact.BlockRevision = block.IsBlocked, block.Revision
+		}
+		if found && (applyDeletion(&contact, deletions[fingerprint]) || isNewBlock) {
 			changed = append(changed, contact)
 		}
 	}

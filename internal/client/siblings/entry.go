@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
@@ -28,9 +29,17 @@ type entry struct {
 // listEntries returns the contacts, the groups, and then the messages in the order of
 // their IDs. An item covers only what devices converge on, so not LastSeen.
 func listEntries(tx *store.Tx) (entries []entry, err error) {
+	policy, err := contacts.LoadAddressPolicy(tx)
+	if err != nil {
+		return nil, err
+	}
 	err = tx.ScanContacts(func(c store.Contact) error {
-		item := ledger.NewItem("contact", c.Fingerprint, c.Version, c.NameRevision, c.Blocked, c.BlockRevision, c.DeletedAt.UnixMilli(), c.Name)
-		entries = append(entries, entry{item: item, contact: c.Fingerprint})
+		fields := []any{"contact", c.Fingerprint, c.Version, c.NameRevision, c.Blocked, c.BlockRevision, c.DeletedAt.UnixMilli(), c.Name}
+		// The items of all other contacts equal those of an earlier release.
+		if hasReturned, isHidden := !c.DeletedAt.IsZero() && !c.IsDeleted(), !c.IsDeleted() && policy.IsHiddenFrom(c); hasReturned || isHidden {
+			fields = append(fields, hasReturned, isHidden)
+		}
+		entries = append(entries, entry{item: ledger.NewItem(fields...), contact: c.Fingerprint})
 		return nil
 	})
 	if err != nil {

@@ -14,7 +14,8 @@ const (
 	maxCachedCertificateSize = 16 << 10
 )
 
-const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, name_revision, block_revision, bio, deleted_at, described_at"
+const contactColumns = "fingerprint, name, addresses, former_addresses, version, last_seen, blocked, certificate, name_revision, block_revision, bio, deleted_at, described_at, " +
+	"approved_at, first_mail_at, active_at"
 
 // Contact is a row of the address book.
 type Contact struct {
@@ -42,6 +43,7 @@ type Contact struct {
 	// DescribedAt is the contact's own date of the newest message or card that has given their
 	// address and name.
 	DescribedAt time.Time
+	Eligibility
 }
 
 // IsDeleted reports whether the contact was deleted and has not been seen since.
@@ -57,11 +59,15 @@ func (c Contact) OrderAfterDeletion(seenAt time.Time) time.Time {
 }
 
 func decodeContact(row rowScanner) (contact Contact, err error) {
-	var addresses, formerAddresses string
-	var lastSeen, deletedAt, describedAt int64
+	var addresses, formerAddresses, firstMailAt string
+	var lastSeen, deletedAt, describedAt, approvedAt, activeAt int64
 	err = row.Scan(&contact.Fingerprint, &contact.Name, &addresses, &formerAddresses,
 		&contact.Version, &lastSeen, &contact.Blocked, &contact.Certificate, &contact.NameRevision, &contact.BlockRevision,
-		&contact.Bio, &deletedAt, &describedAt)
+		&contact.Bio, &deletedAt, &describedAt, &approvedAt, &firstMailAt, &activeAt)
+	if err == nil {
+		contact.FirstMailAt, err = decodeFirstMail(firstMailAt)
+	}
+	contact.ApprovedAt, contact.ActiveAt = decodeTime(approvedAt), decodeTime(activeAt)
 	contact.Addresses, contact.FormerAddresses = decodeAddresses(addresses), decodeAddresses(formerAddresses)
 	contact.LastSeen, contact.DeletedAt, contact.DescribedAt = decodeTime(lastSeen), decodeTime(deletedAt), decodeTime(describedAt)
 	return contact, err
@@ -80,16 +86,20 @@ func (tx *Tx) HasContact(fingerprint cert.Fingerprint) (bool, error) {
 
 // PutContact inserts or replaces a contact.
 func (tx *Tx) PutContact(contact Contact) error {
-	if err := tx.notifyOfContact(contact); err != nil {
+	firstMailAt, err := encodeFirstMail(contact.FirstMailAt)
+	if err != nil {
 		return err
 	}
-	_, err := tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13)
+	if err := tx.notifyOfContact(contact, firstMailAt); err != nil {
+		return err
+	}
+	_, err = tx.execute("INSERT INTO contacts ("+contactColumns+`) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10, ?11, ?12, ?13, ?14, ?15, ?16)
 		ON CONFLICT (fingerprint) DO UPDATE
 		SET name = ?2, addresses = ?3, former_addresses = ?4, version = ?5, last_seen = ?6, blocked = ?7, certificate = ?8,
-			name_revision = ?9, block_revision = ?10, bio = ?11, deleted_at = ?12, described_at = ?13`,
+			name_revision = ?9, block_revision = ?10, bio = ?11, deleted_at = ?12, described_at = ?13, approved_at = ?14, first_mail_at = ?15, active_at = ?16`,
 		contact.Fingerprint.String(), contact.Name, encodeAddresses(contact.Addresses), encodeAddresses(contact.FormerAddresses),
 		contact.Version, encodeTime(contact.LastSeen), contact.Blocked, contact.Certificate, contact.NameRevision, contact.BlockRevision,
-		contact.Bio, encodeTime(contact.DeletedAt), encodeTime(contact.DescribedAt))
+		contact.Bio, encodeTime(contact.DeletedAt), encodeTime(contact.DescribedAt), encodeTime(contact.ApprovedAt), firstMailAt, encodeTime(contact.ActiveAt))
 	return err
 }
 
@@ -170,13 +180,15 @@ func (tx *Tx) TakeAwaitedKey(fingerprint cert.Fingerprint) (key AwaitedKey, foun
 
 // notifyOfContact notifies TopicContact before contact is stored, unless that changes
 // nothing on which an update depends. Most chat only advances LastSeen a little.
-func (tx *Tx) notifyOfContact(contact Contact) error {
+func (tx *Tx) notifyOfContact(contact Contact, firstMailAt string) error {
 	if tx.HasNotified(TopicContact) {
 		return nil
 	}
 	_, isUnchanged, err := getRow(tx, decodeColumn[int],
-		"SELECT 1 FROM contacts WHERE fingerprint = ? AND addresses = ? AND blocked = ? AND certificate = ? AND last_seen > ?",
-		contact.Fingerprint.String(), encodeAddresses(contact.Addresses), contact.Blocked, contact.Certificate, encodeTime(contact.LastSeen.Add(-24*time.Hour)))
+		`SELECT 1 FROM contacts WHERE fingerprint = ? AND addresses = ? AND blocked = ? AND certificate = ? AND last_seen > ?
+			AND approved_at = ? AND first_mail_at = ?`,
+		contact.Fingerprint.String(), encodeAddresses(contact.Addresses), contact.Blocked, contact.Certificate, encodeTime(contact.LastSeen.Add(-24*time.Hour)),
+		encodeTime(contact.ApprovedAt), firstMailAt)
 	if err == nil && !isUnchanged {
 		tx.Notify(TopicContact)
 	}

@@ -157,9 +157,9 @@ func (tx *Tx) GetLastGroupMessage(sender cert.Fingerprint) (Message, error) {
 	return message, err
 }
 
-// GetLastWritingTime returns the greatest SentAt of the user's messages to a group, or zero.
+// GetLastWritingTime returns the greatest SentAt of the user's messages to a group, other than deletions, or zero.
 func (tx *Tx) GetLastWritingTime(group string) (time.Time, error) {
-	sentAt, _, err := getRow(tx, decodeColumn[int64], "SELECT coalesce(max(sent_at), 0) FROM messages WHERE chat = ? AND contact = '' AND outgoing = 1", group)
+	sentAt, _, err := getRow(tx, decodeColumn[int64], "SELECT coalesce(max(sent_at), 0) FROM messages WHERE chat = ? AND contact = '' AND outgoing = 1 AND kind != ?", group, int(KindDeletion))
 	return decodeTime(sentAt), err
 }
 

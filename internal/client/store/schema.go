@@ -34,6 +34,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 	},
 	5: {
 		migrateRevisions,
+		migrateEligibility,
 	},
 }
 

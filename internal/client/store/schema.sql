@@ -29,7 +29,7 @@ CREATE TABLE contacts (
 	certificate      BLOB NOT NULL,
 	name_revision    INTEGER NOT NULL DEFAULT 0,
 	block_revision   INTEGER NOT NULL DEFAULT 0
-, bio TEXT NOT NULL DEFAULT '', deleted_at INTEGER NOT NULL DEFAULT 0, described_at INTEGER NOT NULL DEFAULT 0) STRICT;
+, bio TEXT NOT NULL DEFAULT '', deleted_at INTEGER NOT NULL DEFAULT 0, described_at INTEGER NOT NULL DEFAULT 0, approved_at INTEGER NOT NULL DEFAULT 0, first_mail_at TEXT NOT NULL DEFAULT '', active_at INTEGER NOT NULL DEFAULT 0) STRICT;
 CREATE TABLE deliveries (
 	message      INTEGER NOT NULL,
 	contact      TEXT NOT NULL,

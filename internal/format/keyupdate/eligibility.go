@@ -21,10 +21,12 @@ type Contact struct {
 	// Addresses are the contact's current addresses.
 	Addresses []address.Address
 	LastSeen  time.Time
-	Blocked   bool
+	// ActiveAt is the last time at which the key is known to have been in use, or zero. An import does not show that.
+	ActiveAt time.Time
+	Blocked  bool
 }
 
-// SelectEligible returns the MaxContacts most recently seen candidates that are
+// SelectEligible returns the MaxContacts most recently active candidates that are
 // not blocked, have an address, and were seen within timing.MaxContactAge of now. The
 // result is sorted by fingerprint, so it depends on neither the order of
 // candidates nor, beyond eligibility, on activity.
@@ -38,7 +40,7 @@ func SelectEligible(candidates []Contact, now time.Time) []Contact {
 	}
 	if len(eligible) > MaxContacts {
 		slices.SortFunc(eligible, func(left, right Contact) int {
-			return cmp.Or(right.LastSeen.Compare(left.LastSeen), compareFingerprints(left, right))
+			return cmp.Or(right.ActiveAt.Compare(left.ActiveAt), right.LastSeen.Compare(left.LastSeen), compareFingerprints(left, right))
 		})
 		eligible = eligible[:MaxContacts]
 	}
