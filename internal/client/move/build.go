@@ -116,16 +116,16 @@ func (c *Service) readContacts(ctx context.Context) (all []announce.Contact, err
 // buildChunks encrypts sessionKey to each address of recipients. Each result has the
 // recipients of one chunk, in random order, and neither a key ID nor a payload.
 func (p *reconciliation) buildChunks(sessionKey keyupdate.SessionKey, recipients []announce.Recipient) ([]api.Group, error) {
-	candidates := make([]keyupdate.Contact, len(recipients))
+	contacts := make([]keyupdate.Contact, len(recipients))
 	key, ids := account.NewDeliveryKey(p.Identity), make([][]api.DeliveryID, len(recipients))
 	for index, recipient := range recipients {
-		candidates[index] = recipient.Contact
+		contacts[index] = recipient.Contact
 		ids[index] = recipient.ListIDs(key, p.evidence.Version)
 	}
-	chunks, skipped, err := keyupdate.BuildChunks(sessionKey, candidates, p.getTime(), rand.Reader)
+	chunks, skipped, err := keyupdate.BuildChunks(sessionKey, contacts, p.getTime(), rand.Reader)
 	if len(skipped) > 0 {
 		p.Logger.Warn("contacts without a usable key get no update", "count", len(skipped), "first_cause", skipped[0].Reason)
-		p.evidence.MarkUnusable(candidates, skipped)
+		p.evidence.MarkUnusable(contacts, skipped)
 	}
 	groups := make([]api.Group, len(chunks))
 	for index, chunk := range chunks {

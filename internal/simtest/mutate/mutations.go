@@ -126,7 +126,7 @@ var mutations = []mutation{
 	}},
 
 	{"blocked-contact-updated", "privacy", "mutation-move", []edit{
-		{"client/move/build.go", "Blocked: row.Blocked,", "Blocked: row.Blocked && !MUTANT,"},
+		{"client/move/build.go", "contact := announce.Contact{", "row.Blocked = row.Blocked && !MUTANT\nOLD"},
 	}},
 	{"holder-ignores-blocks", "privacy", "mutation-block-during-hold", []edit{
 		{"relay/holder/upload.go", "return u.skip.Contains(held.tag)", "OLD && !MUTANT"},
