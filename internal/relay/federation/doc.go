@@ -92,7 +92,8 @@
 //   - smtp_code: 0 repeats the previous code and reason.
 //   - ids: 8 bytes per ID.
 //   - answers: one byte per ID: 0 absent, 1 stored, 2 fetched, 3 no_mailbox, 4 mailbox_full, 5
-//     retry_after, 6 disk_full.
+//     retry_after, 6 disk_full. The ID 01 00 00 00 00 00 00 00 gets 3 if the sender is
+//     blocked.
 //
 // A request has at most 256 whole messages. Each needs its author's DKIM signature, which is
 // Ed25519 once that key has been in DNS for 10 minutes. A message whose key lookup takes over 2

@@ -106,6 +106,7 @@ func (r *Receiver) answerQuery(ctx context.Context, owner budget.Owner, request 
 	if err != nil {
 		return nil, err
 	}
+	r.applyBlock(request.Sender, queries, answers)
 	answeredQueryCount.Add(idCount)
 	return encodeQueryResult(answers, r.options.Store.GetLineage(), knownEpoch), nil
 }

@@ -286,7 +286,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, room *roomReservation, 
 		return err
 	}
 	// Beyond maxExceptions, the addresses to poll are unknown.
-	if t.entry.shouldRetry.Swap(false) || len(u.exceptions) == maxExceptions && len(u.listDeferred()) > 0 {
+	if t.entry.shouldRetry.Swap(false) || len(u.exceptions) == maxExceptions && slices.ContainsFunc(u.listDeferred(), func(polled polledRecipient) bool { return !polled.isRefused }) {
 		t.isDirty = u.shortenBackoff() || t.isDirty
 	}
 	u.needsReport = u.needsReport || t.memory.hasUnusedClaim

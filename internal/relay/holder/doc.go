@@ -51,7 +51,8 @@
 //     reconnects within 2 minutes.
 //   - A refused recipient is retried after up to 25 minutes on the first day, and then every 6
 //     hours. A deferred one stays at 25 minutes unless its mailbox is missing. The holder
-//     queries each such address every 10 minutes, once for all uploads.
+//     queries each such address every 10 minutes, once for all uploads, and returns to 25 minutes
+//     when a Vostok relay would take the mail again.
 //   - An upload lasts 30 days. The newest keeps its delivered tags as long as a record lasts,
 //     for devices that return late.
 //

@@ -57,6 +57,9 @@ type fixture struct {
 	deliveryCount, batchCount int
 	// waitCauses has the local mailboxes that defer mail.
 	waitCauses map[address.Address]api.DeliveryCause
+	// refusesMail makes them refuse it instead. domainState is that of every domain in a query.
+	refusesMail bool
+	domainState api.DomainState
 	// silentDomain, unless empty, answers no query, so a request with one lasts until its timeout.
 	silentDomain string
 	// queryStatus, unless empty, replaces api.DeliveryAbsent.
@@ -187,7 +190,9 @@ func (m fixtureMailboxes) Deliver(_ *store.Tx, message envelope.Envelope) ([]env
 	defer m.mutex.Unlock()
 	results := slices.Repeat([]envelope.Result{envelope.NewResult(250, "")}, len(message.Recipients))
 	for index, recipient := range message.Recipients {
-		if cause := m.waitCauses[recipient]; cause != "" {
+		if cause := m.waitCauses[recipient]; cause != "" && m.refusesMail {
+			results[index] = envelope.NewResult(550, string(cause))
+		} else if cause != "" {
 			results[index] = envelope.NewResult(450, string(cause))
 		} else {
 			m.deliveryCount++
@@ -206,7 +211,9 @@ func (f *fixture) queryDeliveries(ctx context.Context, _ address.Address, reques
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.queryRequestCount++
+	report.Domains = map[string]api.DomainReport{}
 	for _, query := range request.Queries {
+		report.Domains[query.Address.Domain()] = api.DomainReport{State: f.domainState}
 		answer := api.DeliveryAnswer{Status: cmp.Or(f.queryStatus, api.DeliveryAbsent), Cause: f.waitCauses[query.Address]}
 		if query.Address.Domain() == f.silentDomain {
 			answer.Cause, isTimedOut = api.CauseDomainDown, true

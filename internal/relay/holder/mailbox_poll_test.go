@@ -79,3 +79,26 @@ func TestDeletedAccountCostsOneQueryPerPollForAllUploads(t *testing.T) {
 		}
 	})
 }
+
+func TestRefusedRecipientIsReachedInTimeOnceTheRefusalEnds(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.synchronize(func() { f.refusesMail, f.domainState = true, api.DomainUp })
+		f.putDeferredUploads(1, 1, api.CauseNoMailbox)
+		f.skipFirstDay()
+		f.openMailbox(formatOwner(1000))
+		time.Sleep(timing.ReachDeadline)
+		require.Equal(t, 1, f.countDeliveries())
+	})
+}
+
+// The answer for such a server says nothing about its mailboxes.
+func TestRefusalOfAServerWithoutQueriesKeepsItsBackoff(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.synchronize(func() { f.refusesMail, f.domainState = true, api.DomainForeign })
+		f.putDeferredUploads(1, 1, api.CauseNoMailbox)
+		f.skipFirstDay()
+		f.openMailbox(formatOwner(1000))
+		time.Sleep(time.Hour)
+		require.Zero(t, f.countDeliveries())
+	})
+}

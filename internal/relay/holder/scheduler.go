@@ -47,7 +47,7 @@ type entry struct {
 	isIdle, hasChanged bool
 	pendingDomains     []pendingDomain
 	// deferred has the addresses that are polled. shouldRetry is set if one of them may receive now.
-	deferred    []unique.Handle[address.Address]
+	deferred    []polledRecipient
 	shouldRetry atomic.Bool
 	// publishedSequence is the release record that Publish has got confirmed, so that no round writes it again.
 	publishedSequence atomic.Uint64
@@ -197,7 +197,7 @@ type wait struct {
 	// unqueued has the due recipients whose domain is down, is behind or has deferred them.
 	unqueued []domainCount
 	// deferred has the recipients whose backoff ends if their mailbox returns.
-	deferred []unique.Handle[address.Address]
+	deferred []polledRecipient
 	// isIdle means that the upload is not sending, and that pendingDomains has all its destinations.
 	isIdle         bool
 	pendingDomains []pendingDomain
