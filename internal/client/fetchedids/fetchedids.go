@@ -59,7 +59,7 @@ func Reconcile(ctx context.Context, c *profile.Profile, closingDomains []string)
 	sources, next := current.planDownloads()
 	var errs []error
 	for _, source := range sources {
-		errs = append(errs, download(ctx, c, source, current.state[source.Address]))
+		errs = append(errs, download(ctx, c, source, current.state[source.Address], current.acknowledgedUIDs[source.Address]))
 	}
 	if len(sources) > 0 {
 		if current, err = readSnapshot(c, closingDomains); err != nil {
@@ -94,7 +94,7 @@ func updateState(ctx context.Context, c *profile.Profile, edit func(*store.Tx, s
 }
 
 // download adds the weeks since the previous download to the copy of source.
-func download(ctx context.Context, c *profile.Profile, source store.Mailbox, previous *mailboxState) error {
+func download(ctx context.Context, c *profile.Profile, source store.Mailbox, previous *mailboxState, acknowledgedUID uint32) error {
 	now, maxAge := c.Clock.Now(), api.FetchedIndexWeeks
 	if elapsed := now.Sub(previous.DownloadedAt); previous.HasDownloaded && elapsed >= 0 {
 		maxAge = min(countWeeks(elapsed)+1, maxAge)
@@ -105,7 +105,7 @@ func download(ctx context.Context, c *profile.Profile, source store.Mailbox, pre
 	}
 	return updateState(ctx, c, func(tx *store.Tx, current state) error {
 		stored := current.getOrAdd(source.Address, now)
-		stored.DownloadedAt, stored.HasDownloaded, stored.UID, stored.IsFinal = now, true, uid, source.Draining
+		stored.DownloadedAt, stored.HasDownloaded, stored.UID, stored.AcknowledgedUID, stored.IsFinal = now, true, uid, acknowledgedUID, source.Draining
 		batches, err := loadBatches(tx, source.Address, now)
 		if err != nil {
 			return err

@@ -75,10 +75,14 @@ func (s snapshot) planDownloads() (due []store.Mailbox, next time.Time) {
 		}
 		// The UID also lags while a sibling has yet to acknowledge.
 		isOutdated, elapsed := s.acknowledgedUIDs[mailbox.Address] != stored.UID, s.now.Sub(stored.DownloadedAt)
+		hasAcknowledged := isOutdated && s.acknowledgedUIDs[mailbox.Address] != stored.AcknowledgedUID
 		var isDue bool
 		switch {
 		case mailbox.Draining:
-			isDue = !stored.IsFinal
+			// The new relay may have refused the forward of what the devices fetch here.
+			isDue = !stored.IsFinal || hasAcknowledged && !s.account.IsHiddenFrom(mailbox.Address)
+		case hasAcknowledged && slices.ContainsFunc(s.mailboxes, func(target store.Mailbox) bool { return s.awaitsFirstUpload(mailbox.Address, target) }):
+			isDue = true
 		case s.isClosing(mailbox.Address):
 			isDue, next = isOutdated, clock.Earliest(next, s.now.Add(closingCheckInterval))
 		case elapsed >= 0 && elapsed < downloadInterval:
@@ -93,13 +97,22 @@ func (s snapshot) planDownloads() (due []store.Mailbox, next time.Time) {
 	return due, next
 }
 
+func (s snapshot) takesUploads(target store.Mailbox) bool {
+	keepsIndex := s.state[target.Address] != nil || slices.Contains(s.account.ListFlaggedAddresses(), target.Address)
+	return !target.Draining && keepsIndex && s.isWorking[target.Address]
+}
+
+// awaitsFirstUpload reports whether target is newer than source, and has got none of its IDs.
+func (s snapshot) awaitsFirstUpload(source address.Address, target store.Mailbox) bool {
+	return s.takesUploads(target) && s.getState(target.Address).Uploads[source] == 0 && s.account.FindAddition(source) < s.account.FindAddition(target.Address)
+}
+
 // planUpload returns the revision of each copy that target is to get now.
 //
 // The IDs of a listed address go only to a newer one, and only once unless its relay is closing: they
 // would let the holder of an update pair a user's addresses.
 func (s snapshot) planUpload(target store.Mailbox) map[address.Address]int {
-	keepsIndex := s.state[target.Address] != nil || slices.Contains(s.account.ListFlaggedAddresses(), target.Address)
-	if target.Draining || !keepsIndex || !s.isWorking[target.Address] {
+	if !s.takesUploads(target) {
 		return nil
 	}
 	revisions, listed, uploads := map[address.Address]int{}, s.account.ListAddresses(), s.getState(target.Address).Uploads
@@ -107,8 +120,7 @@ func (s snapshot) planUpload(target store.Mailbox) map[address.Address]int {
 		if source == target.Address || stored.Revision <= uploads[source] || !s.account.CanConvertIDs(source) {
 			continue
 		}
-		isFirstUpload := uploads[source] == 0 && s.account.FindAddition(source) < s.account.FindAddition(target.Address)
-		if !slices.Contains(listed, source) || s.isClosing(source) || isFirstUpload {
+		if !slices.Contains(listed, source) || s.isClosing(source) || s.awaitsFirstUpload(source, target) {
 			revisions[source] = stored.Revision
 		}
 	}

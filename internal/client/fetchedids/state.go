@@ -26,8 +26,10 @@ type mailboxState struct {
 	HasDownloaded bool      `json:"has_downloaded,omitempty"`
 	// UID is the api.FetchedPage.UID of the last download.
 	UID uint32 `json:"uid,omitempty"`
-	// IsFinal is set by a download after the address has left the list. There is no later one, so
-	// a former relay cannot close the deliveries that it has accepted since.
+	// AcknowledgedUID is what this device had acknowledged before the last download.
+	AcknowledgedUID uint32 `json:"acknowledged_uid,omitempty"`
+	// IsFinal is set by a download after the address has left the list. A relay that the user hides from gets
+	// no later one, so it cannot close the deliveries that it has accepted since.
 	IsFinal bool `json:"is_final,omitempty"`
 	// Revision is that of the newest batch, or 0.
 	Revision int `json:"revision,omitempty"`

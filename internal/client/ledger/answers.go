@@ -154,10 +154,13 @@ func (d *decider) applyNegativeAnswers() {
 func (d *decider) applyAddressAnswers(to address.Address) (absentVia []address.Address) {
 	target, isWaiting, hasVostokAnswer := d.GetTarget(to), false, d.hasVostokAnswer()
 	if d.Receipt.Address == "" && d.isAtStockRelay(target) {
-		if target.Problem == ProblemDelayed {
-			d.Reason = cmp.Or(d.Reason, fmt.Sprintf("%s: waiting in the queue of %s", to, target.Via.Domain()))
-		} else {
+		switch {
+		case target.Problem != ProblemDelayed:
 			d.Query.RetryAfter = max(d.Query.RetryAfter, target.SubmittedAt.Add(ReportDelay).Sub(d.input.Now))
+		case d.computeDueTime(target.DelayedAt, delayReportLifetime).After(d.input.Now):
+			d.Reason = cmp.Or(d.Reason, fmt.Sprintf("%s: waiting in the queue of %s", to, target.Via.Domain()))
+		default:
+			d.IsAssumed = true // The lookups continue, and a move still causes a resend.
 		}
 		return nil
 	}

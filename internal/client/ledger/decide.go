@@ -23,6 +23,8 @@ const (
 	MaxSubmissionCount = 38
 	// ReportDelay is the time within which a stock relay reports (RFC 3464) on a message that it cannot deliver.
 	ReportDelay = 10 * time.Minute
+	// delayReportLifetime is how long a notification of a delay is shown. No relay reports the end of a delay.
+	delayReportLifetime = 30 * time.Minute
 	// dailyRecheckCount is the number of daily rechecks for Input.MayShowRepeats, after which the usual intervals follow.
 	dailyRecheckCount = 30
 	// MaxChatReviewDelay exceeds the time from a decision on chat to its ReviewAt.
@@ -95,6 +97,8 @@ type Decision struct {
 	// repeated until the caller records the result in Delivery.
 	SendTo []address.Address
 	Via    address.Address
+	// SubmittedVia is set if a query for MayBeSubmitted has found the delivery. It is the user's address that has answered.
+	SubmittedVia address.Address
 	// IsUnreached asks for lookups of the recipient, with the backoff of Lookups, for as long as it is true.
 	IsUnreached bool
 	// NeedsLookup asks for one lookup. It is not repeated, so the caller stores the request together with Delivery.
@@ -112,6 +116,8 @@ func Decide(delivery Delivery, input Input) Decision {
 	}
 	switch {
 	case d.State == StateClosed:
+	case d.MayBeSubmitted:
+		d.checkCancellation()
 	case input.IsExcluded:
 		d.decideCancellation()
 	case d.hasValidReceipt() && !d.isRecheckDue() && len(d.Resend.To) == 0 && !d.needsCopyQuery():
@@ -245,6 +251,23 @@ func (d *decider) decideCancellation() {
 		d.closeDelivery()
 	default:
 		d.State, d.Reason = StateCancelled, refusal
+	}
+}
+
+// checkCancellation asks once about a delivery with MayBeSubmitted.
+func (d *decider) checkCancellation() {
+	if d.NeedsQuery = !d.hasAnswers(); d.NeedsQuery {
+		return
+	}
+	d.MayBeSubmitted = false
+	d.hasAnswer(func(answer Answer) bool {
+		if answer.Cause == api.CauseQueued || answer.Status == api.DeliveryStored || answer.Status == api.DeliveryFetched || answer.Status == api.DeliveryHandedOver {
+			d.SubmittedVia = answer.Via
+		}
+		return d.SubmittedVia != ""
+	})
+	if d.findEvidence() != (Receipt{}) {
+		d.closeDelivery()
 	}
 }
 

@@ -295,6 +295,12 @@ func TestDecide(t *testing.T) {
 			s.input.IsExcluded = true
 			s.applyAnswers(newAnswer(api.DeliveryWait, api.CauseDomainDown))
 		}, outcome{state: StateCancelled}},
+		{"a refusal for a missing mailbox fails without its bounce", func(s *scenario) {
+			s.submitDelivery()
+			refused := newAnswer(api.DeliveryWait, api.CauseNoMailbox)
+			refused.Reason = "550 5.1.1 no such mailbox"
+			s.applyAnswers(refused)
+		}, outcome{state: StateRefused, isUnreached: true}},
 		{"a bounce that follows a receipt does not fail the next outage", func(s *scenario) {
 			s.storeDelivery()
 			s.bounceDelivery("550 no")

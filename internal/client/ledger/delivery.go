@@ -42,6 +42,8 @@ type Delivery struct {
 	IsNew bool `json:"is_new,omitempty"`
 	// IsUnsent is true if another device has written it, and could not submit it. No copy is then under way.
 	IsUnsent bool `json:"is_unsent,omitempty"`
+	// MayBeSubmitted is true for a cancelled delivery until a query has shown whether a relay took it before a crash or a lost reply.
+	MayBeSubmitted bool `json:"may_be_submitted,omitempty"`
 	// Resend is the submission that an answer has called for.
 	Resend Resend `json:"resend,omitzero"`
 	// Targets has each address that the delivery was submitted to.
@@ -51,7 +53,8 @@ type Delivery struct {
 	SizeRetry   SizeRetry         `json:"size_retry,omitzero"`
 
 	Receipt Receipt `json:"receipt,omitzero"`
-	// IsAssumed is true for a handover whose only evidence is that the user's stock relay has reported nothing.
+	// IsAssumed is true for a handover whose only evidence is that the user's stock relay has reported nothing, and
+	// for a pending delivery whose last notification of a delay is outdated.
 	IsAssumed bool `json:"is_assumed,omitempty"`
 	// AwaitsLink is true for a handover to a flagged address whose relay was unlinked. It is checked once that answers queries.
 	AwaitsLink bool `json:"awaits_link,omitempty"`
@@ -121,6 +124,8 @@ type Target struct {
 	Problem Problem `json:"problem,omitempty"`
 	// Refusal is the text of the last refusal. It stays through further submissions, until one arrives.
 	Refusal string `json:"refusal,omitempty"`
+	// DelayedAt is when the last notification of a delay was read.
+	DelayedAt time.Time `json:"delayed_at,omitzero"`
 	// SizeLimit is the announced limit under which a repeat was refused for its size, or 0.
 	SizeLimit int64 `json:"size_limit,omitempty"`
 }
@@ -235,6 +240,9 @@ func (d *Delivery) RecordReport(reported dsn.Recipient, now time.Time) {
 		d.editTarget(reported.Address, func(target *Target) { target.SubmittedAt, target.Count = now, 1 })
 	}
 	d.RecordProblem(reported.Address, reported.Action == dsn.Failed, cmp.Or(reported.Diagnostic, reported.Status, "no reason given"))
+	if reported.Action == dsn.Delayed {
+		d.editTarget(reported.Address, func(target *Target) { target.DelayedAt = now })
+	}
 	if d.Receipt.IsHandover() && d.Receipt.Address == reported.Address {
 		d.Receipt = Receipt{}
 	}

@@ -46,7 +46,8 @@
 //
 //  1. The recipient is blocked or has left the group, or the content is deleted, expired or
 //     superseded: close if the receipt is valid, and otherwise cancel. If it was refused or has
-//     had a receipt, query once first.
+//     had a receipt, query once first. A message that fails this way before its first recorded
+//     submission is queried once afterwards, and counts as submitted if a relay has it.
 //  2. There is a valid receipt, and no recheck is due: do nothing. Rechecks are 14, 28 and then
 //     56 days apart, and up to 112 for updates. Delta Chat shows a deleted message again if that
 //     is repeated, so chat to a key without a locator or a flagged address has 30 daily ones first.
@@ -84,7 +85,8 @@
 // announced, it is tried again after 7 and 28 days.
 //
 // If the sender's own relay is a stock relay, only its notifications count: a message is handed
-// over once 10 minutes have passed without one. It shows as unconfirmed until it closes.
+// over once 10 minutes have passed without one. It shows as unconfirmed until it closes. After
+// a notification of a delay, it shows as waiting for 30 minutes, and the contact is looked up for 30 days.
 //
 // # Moves without fetched IDs
 //

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/dsn"
 )
 
 func TestHandoverThroughAnEarlierReleaseIsVerifiedAfterItsUpgrade(t *testing.T) {
@@ -37,4 +38,19 @@ func TestHandoverThroughAnEarlierReleaseIsVerifiedAfterItsUpgrade(t *testing.T) 
 			}
 		}
 	}
+}
+
+func TestOutdatedNotificationOfADelayIsNoLongerShown(t *testing.T) {
+	s, stock := newScenario(t), Answer{Via: first, IsStock: true}
+	s.submitDelivery()
+	s.RecordReport(dsn.Recipient{Address: old, Action: dsn.Delayed}, s.input.Now)
+	s.applyAnswers(stock)
+	require.Contains(t, s.Reason, "waiting in the queue")
+	s.advanceClock(delayReportLifetime)
+	s.applyAnswers(stock)
+	require.Empty(t, s.Reason)
+	require.True(t, s.State == StatePending && s.IsAssumed && s.IsUnreached, "%+v", s.Decision)
+	s.moveRecipient()
+	s.applyAnswers(stock)
+	require.NotEmpty(t, s.SendTo)
 }

@@ -160,7 +160,7 @@ func (r *reviewer) reviewDeliveries(message *store.Message, deliveries []store.D
 		if err := r.putDecision(deliveries[index].DeliveryKey, decision); err != nil {
 			return false, err
 		}
-		isQueued = isQueued || len(decision.SendTo) > 0
+		isQueued, message.From = isQueued || len(decision.SendTo) > 0, cmp.Or(message.From, decision.SubmittedVia)
 	}
 	return isQueued, r.updateState(message)
 }

@@ -58,7 +58,7 @@ type UnconfirmedDeliveries struct {
 }
 
 // ListUnconfirmedDeliveries returns an entry for each recipient who may lack a message. With
-// isLookupOnly, it counts only the deliveries that need lookups.
+// isLookupOnly, it counts only the deliveries that need lookups. Otherwise it leaves out those that are assumed to have arrived.
 func (tx *Tx) ListUnconfirmedDeliveries(isLookupOnly bool) ([]UnconfirmedDeliveries, error) {
 	return listRows(tx, func(row rowScanner) (entry UnconfirmedDeliveries, err error) {
 		err = row.Scan(&entry.Contact, &entry.Count, &entry.NewestMessage, &entry.IsQueued, &entry.Reason)
@@ -66,5 +66,5 @@ func (tx *Tx) ListUnconfirmedDeliveries(isLookupOnly bool) ([]UnconfirmedDeliver
 	}, `SELECT contact, count(*), max(message), max(is_queued),
 			coalesce((SELECT reason FROM deliveries AS oldest INDEXED BY unconfirmed_deliveries
 				WHERE oldest.contact = deliveries.contact AND `+isUnconfirmedDelivery+` AND reason != '' ORDER BY message LIMIT 1), '')
-		FROM deliveries INDEXED BY unconfirmed_deliveries WHERE `+isUnconfirmedDelivery+" AND contact != '' AND (needs_lookup OR NOT ?) GROUP BY contact", isLookupOnly)
+		FROM deliveries INDEXED BY unconfirmed_deliveries WHERE `+isUnconfirmedDelivery+" AND contact != '' AND iif(?, needs_lookup, reason != '' OR is_queued OR record ->> 'is_assumed' IS NULL) GROUP BY contact", isLookupOnly)
 }
