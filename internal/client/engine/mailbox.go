@@ -48,8 +48,11 @@ type mailboxOpener func(context.Context, store.Mailbox) (*mailboxReader, error)
 // keys drop what is stored already.
 func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
 	// The cursor is read first, because another process may advance it later.
-	progress, err := profile.Read(c.Profile, func(tx *store.Tx) (store.MailboxProgress, error) {
-		progress, _, err := tx.GetMailboxProgress(mailbox.Address)
+	var relay store.RelayState
+	progress, err := profile.Read(c.Profile, func(tx *store.Tx) (progress store.MailboxProgress, err error) {
+		if relay, err = tx.GetRelayState(mailbox.Address); err == nil {
+			progress, _, err = tx.GetMailboxProgress(mailbox.Address)
+		}
 		return progress, err
 	})
 	if err != nil {
@@ -66,7 +69,7 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	}
 	c.Tunnels.Add(session)
 	reader := &mailboxReader{Session: session, owner: mailbox.Address, lastUID: progress.Stored.UID}
-	if err = c.detectRestore(ctx, reader, progress); err == nil {
+	if err = c.detectRestore(ctx, reader, progress, relay.Incarnation); err == nil {
 		err = errors.Join(c.detectProfileCopy(ctx, reader), fetchedids.RecordLineage(ctx, c.Profile, mailbox.Address, session.GetLineage()),
 			c.Chat.ApplyRelayTime(ctx, mailbox.Address.Domain(), session.GetRelayTime(), reading))
 	}
@@ -80,15 +83,15 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	return reader, nil
 }
 
-// detectRestore compares the relay's incarnation with the last one. A relay that has come back
+// detectRestore compares the relay's incarnation with lastIncarnation, which belongs to progress. A relay that has come back
 // with an old disk keeps its incarnation, and shows only in the cursor.
-func (c *Client) detectRestore(ctx context.Context, reader *mailboxReader, progress store.MailboxProgress) error {
-	state, err := profile.Read(c.Profile, func(tx *store.Tx) (store.RelayState, error) { return tx.GetRelayState(reader.owner) })
-	isCursorValid := true
-	if err == nil && reader.lastUID != 0 {
+func (c *Client) detectRestore(ctx context.Context, reader *mailboxReader, progress store.MailboxProgress, lastIncarnation string) (err error) {
+	// Another incarnation may have mail below the cursor that the last one lacked, as after a return to the original disk.
+	isCursorValid := lastIncarnation == "" || lastIncarnation == reader.Incarnation() || reader.GetDeviceCursor(string(c.GetDeviceID())) >= reader.lastUID
+	if isCursorValid && reader.lastUID != 0 {
 		isCursorValid, err = reader.CheckCursor(ctx, progress.Stored.UIDValidity, progress.Stored.UID, progress.StoredDigest)
 	}
-	if err != nil || isCursorValid && state.Incarnation == reader.Incarnation() {
+	if err != nil || isCursorValid && lastIncarnation == reader.Incarnation() {
 		return err
 	}
 	return c.Store.Update(ctx, func(tx *store.Tx) error {

@@ -33,6 +33,7 @@
 //   - GET /drain quotes a target's refusal. Repeating the request resends only that mail, at
 //     doubling intervals from 5 minutes to a day; after a refused update, it resends all
 //     updates. The author is not told, since that would reveal the new address.
+//   - A target's bounce counts as a refusal of the chat whose Message-ID it names.
 //   - If a target's mark (package queue) shows that it has lost forwarded chat, the chat goes
 //     out again. No retry includes mail that every linked device has.
 //   - No address is retired within 6 hours of a start, so that mail which waited during an

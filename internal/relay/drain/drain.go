@@ -101,6 +101,7 @@ func New(options Options) *Service {
 	})
 	options.Mailboxes.SetForwarder(s)
 	options.Mailboxes.OnChat(s.applyMailedOrder)
+	options.Mailboxes.OnChat(s.recordBounce)
 	options.Queue.HandleResults(queue.KindDrain, s.recordOutcomes)
 	options.Queue.HandleResults(queue.KindForwardedSlices, s.recordSliceOutcomes)
 	return s

@@ -25,7 +25,7 @@ func (s *Service) runLossScans(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if err := s.scanForLosses(ctx); err != nil {
+		if err := errors.Join(s.applyBounces(ctx), s.scanForLosses(ctx)); err != nil {
 			if s.NoteLoss(); ctx.Err() == nil && !errors.Is(err, store.ErrClosed) {
 				s.options.Logger.Warn("cannot check the drains for lost forwards", "error", err)
 			}
