@@ -140,7 +140,9 @@ func writeBackup(ctx context.Context, config Config, disk *store.Disk, output io
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(temporary)) }()
-	if err := config.copyUsableSettings(temporary); err != nil {
+	if err := config.copyUsableSettings(temporary); store.IsOutOfSpace(err) {
+		return describeStoreError(config, err)
+	} else if err != nil {
 		return fmt.Errorf("a restored relay would not start: %w", err)
 	}
 	if damaged, err := disk.Checkpoint(ctx, filepath.Join(temporary, storeDirectoryName)); err != nil {
@@ -209,7 +211,7 @@ func prepareRestoredStore(ctx context.Context, directory string, history restore
 	if _, err := os.Stat(config.resolvePath(storeDirectoryName)); err != nil {
 		return err
 	}
-	database, err := store.Open(config.resolvePath(storeDirectoryName), store.Options{MustExist: true})
+	database, err := store.Open(config.resolvePath(storeDirectoryName), store.Options{MustExist: true, FailsWhenFull: func() bool { return true }})
 	if err != nil {
 		return err
 	}

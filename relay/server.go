@@ -52,13 +52,16 @@ type Options struct {
 	KeepsNoCopies bool
 	// Minimization selects the advice of the status at the end of a shutdown.
 	Minimization Minimization
+
+	// isClosing is nil unless a Server has the options. It makes the store stop waiting for disk space.
+	isClosing *atomic.Bool
 }
 
 func (o Options) applyDefaults(config Config) Options {
 	if o.Network == nil {
 		o.Network = network.Public(network.PublicOptions{AllowedPrivate: config.Outbound.PrivateNetworks, OwnHost: config.Domain})
 	}
-	o.Network = o.Network.WithOwnHistory()
+	o.Network, o.isClosing = o.Network.WithOwnHistory(), new(atomic.Bool)
 	o.Clock = cmp.Or(o.Clock, o.Network.Clock())
 	o.Logger = slog.New(interruptionFilter{cmp.Or(o.Logger, slog.New(slog.DiscardHandler)).Handler()})
 	return o
@@ -119,7 +122,12 @@ func Start(ctx context.Context, config Config, options Options) (*Server, error)
 	for service, socket := range options.Listeners {
 		s.sockets[service] = listener.NewSwitch(socket, service)
 	}
-	if err := s.start(ctx); err != nil {
+	stopWatching := context.AfterFunc(ctx, func() { s.options.isClosing.Store(true) })
+	err := s.start(ctx)
+	if !stopWatching() {
+		err = cmp.Or(err, ctx.Err())
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	s.background.Go(func() { s.maintainCertificate(lifetime) })
@@ -223,8 +231,9 @@ func (s *Server) Addr(service network.Service) net.Addr { return s.sockets[servi
 func (s *Server) Done() <-chan struct{} { return s.done }
 
 // Close drops all connections and closes the store. Work in progress is either
-// durable or was never confirmed, as after a crash.
+// durable or was never confirmed, as after a crash. It does not wait for disk space.
 func (s *Server) Close() error {
+	s.options.isClosing.Store(true)
 	s.closeOnce.Do(func() {
 		defer s.background.Wait()
 		s.lifecycleMutex.Lock()

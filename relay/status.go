@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -165,8 +166,13 @@ func (s *Server) readNodeStatus(status *Status) {
 	}
 }
 
+// readFreeDiskBytes measures the file system of the store, which may be one of its own.
 func (s *Server) readFreeDiskBytes() (uint64, error) {
-	usage, err := cmp.Or(s.options.FS, vfs.Default).GetDiskUsage(s.config.Directory)
+	fileSystem := cmp.Or(s.options.FS, vfs.Default)
+	usage, err := fileSystem.GetDiskUsage(s.config.resolvePath(storeDirectoryName))
+	if errors.Is(err, fs.ErrNotExist) { // A node is replacing its store.
+		usage, err = fileSystem.GetDiskUsage(s.config.Directory)
+	}
 	return usage.AvailBytes, err
 }
 

@@ -23,7 +23,9 @@ const (
 func buildStoreOptions(config Config, options Options) store.Options {
 	return store.Options{
 		FS: options.FS, Logger: options.Logger, Clock: options.Clock,
-		MemoryBytes: min(config.Limits.GetMemoryBytes()/12, store.DefaultMemoryBytes),
+		// Only a running relay waits for disk space.
+		FailsWhenFull: func() bool { return options.isClosing == nil || options.isClosing.Load() },
+		MemoryBytes:   min(config.Limits.GetMemoryBytes()/12, store.DefaultMemoryBytes),
 		// This is half of what computeConnectionLimit leaves.
 		MaxOpenFiles: min(listener.GetDescriptorLimit()/4, 256+listener.GetDescriptorLimit()/100),
 	}.ApplyDefaults()
@@ -73,8 +75,11 @@ func openUnconvertedStore(ctx context.Context, config Config, options Options) (
 	return database, nil
 }
 
-// describeStoreError explains a failure to get the store's lock.
+// describeStoreError explains a failure to get the store's lock or disk space.
 func describeStoreError(config Config, err error) error {
+	if store.IsOutOfSpace(err) {
+		return fmt.Errorf("free some space on the disk of %s, since even reading the store writes to it: %w", config.resolvePath(storeDirectoryName), err)
+	}
 	if errors.Is(err, syscall.EAGAIN) {
 		return fmt.Errorf("another process is using the relay in %s: %w", config.Directory, err)
 	}

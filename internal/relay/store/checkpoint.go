@@ -45,7 +45,7 @@ func (d *Disk) Checkpoint(ctx context.Context, directory string) (damaged []Blob
 }
 
 func (d *Disk) writeCopy(ctx context.Context, directory string) (damaged []BlobID, _ error) {
-	if err := d.linkFiles(directory); err != nil {
+	if err := d.waitUnlessFailed(func() error { return d.linkFiles(directory) }); err != nil {
 		return nil, err
 	}
 	return d.verifyCopy(ctx, directory)
@@ -75,7 +75,7 @@ func (d *Disk) linkFiles(directory string) error {
 }
 
 func (d *Disk) verifyCopy(ctx context.Context, directory string) (damaged []BlobID, err error) {
-	options := Options{FS: d.options.FS, MemoryBytes: min(d.options.MemoryBytes, copyMemoryBytes), MaxOpenFiles: minOpenFiles}
+	options := Options{FS: d.options.FS, MemoryBytes: min(d.options.MemoryBytes, copyMemoryBytes), MaxOpenFiles: minOpenFiles, FailsWhenFull: d.options.FailsWhenFull}
 	copied, err := openDisk(directory, options, modeCopy)
 	if err != nil {
 		return nil, err

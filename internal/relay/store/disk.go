@@ -111,13 +111,20 @@ func openDisk(directory string, options Options, mode diskMode) (*Disk, error) {
 	d.space = &spaceMonitor{fs: d.fs, directory: directory}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	d.intactRows, d.cancelIntactRows = context.WithCancel(d.ctx)
-	err := d.openRows()
-	if err == nil {
-		err = d.recoverLog(mode)
-	}
+	opened := make(chan struct{})
+	err := d.waitUnlessFailed(func() error {
+		defer close(opened)
+		if err := d.openRows(); err != nil {
+			return err
+		}
+		return d.recoverLog(mode)
+	})
 	if err != nil {
 		d.cancel()
-		return nil, errors.Join(fmt.Errorf("open store %s: %w", directory, err), d.waitUnlessFailed(d.closeFiles))
+		if closeErr := d.waitUnlessFailed(func() error { <-opened; return d.closeFiles() }); !errors.Is(err, closeErr) {
+			err = errors.Join(err, closeErr)
+		}
+		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
 	if mode != modeCopy {
 		// A full disk must not prevent the start.

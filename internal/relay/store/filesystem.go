@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -27,14 +28,16 @@ var (
 // storeFS changes these behaviours of a file system:
 //
 //   - An operation that lacks disk space or a descriptor blocks until there is one,
-//     because Pebble cannot continue after a failed write to its manifest.
+//     because Pebble cannot continue after a failed write to its manifest. See
+//     Options.FailsWhenFull for the exception.
 //   - Any other failed write, and any failed fsync, is the failure of the Disk.
 //   - Preallocation is ignored, because Pebble reserves a whole memtable's size for
 //     its log, which stays empty.
 //   - Manifests have mirrors.
 type storeFS struct {
 	vfs.FS
-	logger *slog.Logger
+	logger        *slog.Logger
+	failsWhenFull func() bool
 	// directory is opened for each of spares.
 	directory string
 	spares    chan vfs.File
@@ -47,7 +50,7 @@ type storeFS struct {
 }
 
 func newStoreFS(directory string, options Options) *storeFS {
-	s := &storeFS{FS: options.FS, logger: options.Logger, directory: directory, spares: make(chan vfs.File, spareCount)}
+	s := &storeFS{FS: options.FS, logger: options.Logger, failsWhenFull: options.FailsWhenFull, directory: directory, spares: make(chan vfs.File, spareCount)}
 	s.failure, s.setFailure = context.WithCancelCause(context.Background())
 	return s
 }
@@ -59,11 +62,19 @@ func (s *storeFS) fail(err error) {
 	}
 }
 
-func isOutOfSpace(err error) bool {
+// IsOutOfSpace reports whether err is a file system's refusal for lack of space.
+func IsOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-func (s *storeFS) retryOperation(operation func() error) error {
+// isManifestPath reports whether Pebble would terminate the process after a failed write to the file at path.
+func (s *storeFS) isManifestPath(path string) bool {
+	return strings.Contains(s.PathBase(path), manifestPrefix) // Its mirror and its marker file have the name too.
+}
+
+// retryOperation runs an operation on the file at path. That on a manifest keeps waiting
+// after the Disk has failed, and waitUnlessFailed abandons it.
+func (s *storeFS) retryOperation(path string, operation func() error) error {
 	err := s.useSpares(operation)
 	if lacksDescriptor(err) {
 		s.logger.Error("the process has used up its descriptors; the store waits for one", "error", err)
@@ -71,23 +82,29 @@ func (s *storeFS) retryOperation(operation func() error) error {
 	for ; lacksDescriptor(err); err = s.useSpares(operation) {
 		time.Sleep(retryInterval / 10)
 	}
-	if !isOutOfSpace(err) {
+	if !IsOutOfSpace(err) {
 		return err
 	}
 	if s.blockedCount.Add(1) == 1 {
 		s.logger.Error("disk is full; writes wait until there is room", "error", err)
 	}
 	defer s.blockedCount.Add(-1)
-	for isOutOfSpace(err) || lacksDescriptor(err) {
+	for IsOutOfSpace(err) || lacksDescriptor(err) {
+		if IsOutOfSpace(err) && s.failsWhenFull != nil && s.failsWhenFull() {
+			cause := fmt.Errorf("%w: %w", ErrDiskFull, err)
+			if s.fail(cause); !s.isManifestPath(path) {
+				return cause
+			}
+		}
 		time.Sleep(retryInterval)
 		err = s.useSpares(operation)
 	}
 	return err
 }
 
-func (s *storeFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
-	result := &storeFile{fs: s}
-	err := s.retryOperation(func() (err error) {
+func (s *storeFS) openFile(path string, open func() (vfs.File, error)) (vfs.File, error) {
+	result := &storeFile{fs: s, path: path}
+	err := s.retryOperation(path, func() (err error) {
 		result.File, err = open()
 		return err
 	})
@@ -99,11 +116,11 @@ func (s *storeFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 
 // createFile is Create without a mirror or a buffer.
 func (s *storeFS) createFile(name string) (vfs.File, error) {
-	if err := context.Cause(s.failure); err != nil {
+	if err := context.Cause(s.failure); err != nil && (!errors.Is(err, ErrDiskFull) || !s.isManifestPath(name)) {
 		time.Sleep(retryInterval) // Pebble repeats a failed flush at once.
 		return nil, err
 	}
-	file, err := s.openFile(func() (vfs.File, error) { return s.FS.Create(name, vfs.WriteCategoryUnspecified) })
+	file, err := s.openFile(name, func() (vfs.File, error) { return s.FS.Create(name, vfs.WriteCategoryUnspecified) })
 	if err != nil {
 		s.fail(err)
 	}
@@ -138,15 +155,15 @@ func (s *storeFS) Remove(name string) error {
 }
 
 func (s *storeFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	return s.openFile(func() (vfs.File, error) { return s.FS.OpenReadWrite(name, category, options...) })
+	return s.openFile(name, func() (vfs.File, error) { return s.FS.OpenReadWrite(name, category, options...) })
 }
 
 func (s *storeFS) OpenDir(name string) (vfs.File, error) {
-	return s.openFile(func() (vfs.File, error) { return s.FS.OpenDir(name) })
+	return s.openFile(name, func() (vfs.File, error) { return s.FS.OpenDir(name) })
 }
 
 func (s *storeFS) Rename(oldName, newName string) error {
-	return s.retryOperation(func() error { return s.FS.Rename(oldName, newName) })
+	return s.retryOperation(newName, func() error { return s.FS.Rename(oldName, newName) })
 }
 
 func (s *storeFS) Unwrap() vfs.FS { return s.FS }
@@ -155,11 +172,12 @@ func (s *storeFS) Unwrap() vfs.FS { return s.FS }
 // dropped the data.
 type storeFile struct {
 	vfs.File
-	fs *storeFS
+	fs   *storeFS
+	path string
 }
 
 func (f *storeFile) Write(data []byte) (writtenCount int, err error) {
-	err = f.fs.retryOperation(func() error {
+	err = f.fs.retryOperation(f.path, func() error {
 		count, err := f.File.Write(data[writtenCount:])
 		writtenCount += count
 		return err
@@ -170,7 +188,7 @@ func (f *storeFile) Write(data []byte) (writtenCount int, err error) {
 
 // WriteAt can lack space although it overwrites, on a file system that copies on write.
 func (f *storeFile) WriteAt(data []byte, offset int64) (writtenCount int, err error) {
-	err = f.fs.retryOperation(func() (err error) {
+	err = f.fs.retryOperation(f.path, func() (err error) {
 		writtenCount, err = f.File.WriteAt(data, offset)
 		return err
 	})

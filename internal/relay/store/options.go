@@ -43,6 +43,9 @@ type Options struct {
 	SegmentBytes int64
 	// MustExist makes a missing or empty directory ErrCorrupt.
 	MustExist bool
+	// FailsWhenFull, unless nil, is polled while a write waits for disk space. Once it
+	// returns true, the Disk fails with ErrDiskFull, which ends the calls in progress.
+	FailsWhenFull func() bool
 }
 
 // ApplyDefaults returns o with no zero field but the optional ones.
