@@ -106,7 +106,10 @@ func (c *Service) applyStep(tx *store.Tx, incoming *IncomingMail) error {
 	handshakes, err := tx.ListHandshakes()
 	for _, handshake := range handshakes {
 		if link, parseErr := invitation.Parse(handshake.Link); err == nil && parseErr == nil && link.Fingerprint == sender {
-			err = errors.Join(tx.DeleteHandshake(handshake), c.queueJoinRequest(tx, link))
+			hasLeft, departureErr := hasLeftSinceJoin(tx, link.Group)
+			if err = errors.Join(departureErr, tx.DeleteHandshake(handshake)); err == nil && !hasLeft {
+				err = c.queueJoinRequest(tx, link)
+			}
 		}
 	}
 	return err

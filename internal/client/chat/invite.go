@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -63,6 +64,12 @@ func (c *Service) ensureInvitation(tx *store.Tx, groupID string) (token string, 
 	}
 	if index := slices.IndexFunc(invitations, func(entry store.Invitation) bool { return entry.Group == groupID }); index >= 0 {
 		return invitations[index].Token, nil
+	}
+	unverified, err := c.Records.ListUnverifiedInvitations(tx)
+	if index := slices.IndexFunc(unverified, func(entry store.Invitation) bool { return entry.Group == groupID }); index >= 0 {
+		return unverified[index].Token, nil
+	} else if err != nil {
+		return "", err
 	}
 	token = strings.ToLower(rand.Text())
 	return token, tx.PutInvitation(store.Invitation{Group: groupID, Token: token, Scope: c.Records.FormatInvitationScope(stored.State, groupID)})
@@ -125,7 +132,8 @@ func (c *Service) QueueJoin(tx *store.Tx, join Join) error {
 	case link.IsLegacy:
 		return profile.NewArgumentError("the invite link is from an old app, which needs unencrypted mail: ask for a new link or a vCard")
 	}
-	return tx.PutHandshake(store.Handshake{Token: link.Token, Recipients: slices.Concat(link.Addresses, contact.Addresses), Link: join.text})
+	return errors.Join(recordJoin(tx, link.Group),
+		tx.PutHandshake(store.Handshake{Token: link.Token, Recipients: slices.Concat(link.Addresses, contact.Addresses), Link: join.text}))
 }
 
 func describeLink(link invitation.Link) types.Invitation {

@@ -39,9 +39,9 @@ func loadBlockPredicate(tx *store.Tx) (func(store.Contact) bool, error) {
 // the original device would have read after unblocking sender.
 func (c *Service) isSenderBlocked(tx *store.Tx, sender store.Contact, incoming *IncomingMail) (bool, error) {
 	if !sender.Blocked {
-		return false, nil
+		return c.followsRecordedBlock(tx, sender, incoming)
 	}
-	if isEarlier, err := precedesUnpublishedBlock(tx, sender, incoming); err != nil || isEarlier {
+	if isEarlier, err := c.precedesBlock(tx, sender, incoming); err != nil || isEarlier {
 		return false, err
 	}
 	if restored, err := profile.LoadJSONState[string](tx, restoredDeviceStateName); err != nil || restored != string(c.GetDeviceID()) {
@@ -57,4 +57,19 @@ func (c *Service) isSenderBlocked(tx *store.Tx, sender store.Contact, incoming *
 	})
 	wasDiscarded := !incoming.IsUnacknowledged && incoming.ArrivedAt.Before(time.UnixMilli(edit.Revision).Truncate(time.Second))
 	return !found || edit.IsBlocked || !precedesRestore || wasDiscarded, nil
+}
+
+// followsRecordedBlock reports whether incoming has arrived after a block that the address book has yet to adopt.
+func (c *Service) followsRecordedBlock(tx *store.Tx, sender store.Contact, incoming *IncomingMail) (bool, error) {
+	// Any other device learns of a block from a mail that precedes the contact's later ones.
+	if restored, err := profile.LoadJSONState[string](tx, restoredDeviceStateName); err != nil || restored != string(c.GetDeviceID()) {
+		return false, err
+	}
+	stored, err := records.LoadAccount(tx)
+	if err != nil {
+		return false, err
+	}
+	sender.Fingerprint = incoming.Received.Sender.Fingerprint()
+	block, _ := findUnadoptedBlock(stored.State, sender)
+	return block.IsBlocked && !hasArrivedBefore(incoming, time.UnixMilli(block.Revision)), nil
 }

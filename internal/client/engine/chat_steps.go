@@ -28,14 +28,20 @@ func (c *Client) admitJoiners(ctx context.Context, readChanges func(context.Cont
 	if err := readChanges(ctx); err != nil {
 		return err
 	}
+	if err := c.readWithdrawals(ctx); err != nil {
+		return err
+	}
 	return c.Chat.AdmitJoiners(ctx)
 }
 
 // submitHandshakes is the step of Run, which reads before it sends.
 func (c *Client) submitHandshakes(ctx context.Context) (time.Time, error) {
-	if err := c.admitJoiners(ctx, c.readBeforeSending); err != nil {
-		return time.Time{}, err
-	}
+	admissionErr := c.admitJoiners(ctx, c.readBeforeSending)
+	next, err := c.submitDueHandshakes(ctx)
+	return next, errors.Join(admissionErr, err)
+}
+
+func (c *Client) submitDueHandshakes(ctx context.Context) (time.Time, error) {
 	handshakes, err := profile.Read(c.Profile, (*store.Tx).ListHandshakes)
 	if err != nil || len(handshakes) == 0 {
 		return time.Time{}, err

@@ -3,8 +3,11 @@ package engine
 import (
 	"context"
 	"errors"
+	"fmt"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/move"
+	"example.org/vostok/internal/client/profile"
 )
 
 var errUnpublishedWithdrawal = errors.New("the link is withdrawn only on this device, because too few of your relays answer; " +
@@ -15,7 +18,49 @@ func (c *Client) GetInviteLink(groupID string) (string, error) {
 	if err := c.checkRemoval(context.Background()); err != nil {
 		return "", err
 	}
+	c.verifyRestoredLinks(context.Background())
 	return c.Chat.GetInviteLink(groupID)
+}
+
+// readWithdrawals merges at least half of the copies of the account record, which shows every published
+// end of a link. Otherwise it returns a profile.RelayFailure.
+func (c *Client) readWithdrawals(ctx context.Context) error {
+	a, err := c.Records.ReadAccount()
+	if err != nil {
+		return err
+	}
+	proxy := c.Records.NewRecordProxy()
+	readCtx, cancel := context.WithTimeout(ctx, proxy.GetMergeTimeout())
+	defer cancel()
+	hosts := a.ListRecordHosts()
+	results, err := proxy.MergeCopies(readCtx, a, hosts)
+	if err != nil {
+		return err
+	}
+	if err := c.applyCopies(ctx, results); err != nil {
+		return err
+	}
+	readCount, hostCount := 0, len(hosts)
+	for _, result := range results {
+		if result.Err == nil {
+			readCount++
+		} else if a.Progress.Copies[result.Host].IsUnsupported || errors.Is(result.Err, api.ErrUnsupported) {
+			hostCount--
+		}
+	}
+	if 2*readCount < hostCount {
+		return profile.RelayFailure{Err: fmt.Errorf("%d of %d copies of the account record could be read, which may miss the end of an invite link", readCount, hostCount)}
+	}
+	return c.Devices.CheckDeviceLinked(ctx)
+}
+
+// verifyRestoredLinks precedes a fetch, which drops the requests for links that are not known to be valid.
+func (c *Client) verifyRestoredLinks(ctx context.Context) {
+	unverified, err := profile.Read(c.Profile, c.Records.ListUnverifiedInvitations)
+	if err == nil && len(unverified) > 0 {
+		err = c.readWithdrawals(ctx)
+	}
+	c.LogFailure(ctx, "verify the invite links of the backup", err)
 }
 
 // WithdrawInviteLink is the method of package client, which also tells the siblings. Sync and Run
@@ -39,11 +84,11 @@ func (c *Client) WithdrawInviteLink(groupID string) error {
 	return err
 }
 
-// publishInviteEnd writes the account record if this account has ended a link to groupID, so that no
-// restore revives the link. It follows a refresh. Sync and Run make up for a failure.
+// publishInviteEnd writes the account record if this account has ended a link to groupID or left it, so that no
+// restore revives the link or a join. It follows a refresh. Sync and Run make up for a failure.
 func (c *Client) publishInviteEnd(ctx context.Context, groupID string) {
 	a, err := c.Records.ReadAccount()
-	if err == nil && a.State.GetInviteEndCount(groupID) > 0 {
+	if err == nil && a.State.GetInviteEndCount(groupID)+a.State.GetDepartureCount(groupID) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, changeRefreshTimeout)
 		defer cancel()
 		_, err = c.announceChange(ctx, move.Request{HasFetched: true})

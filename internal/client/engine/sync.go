@@ -62,7 +62,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	if _, err := fetcher.syncNewMailboxes(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(c.checkExpiryClock(ctx), c.admitJoiners(ctx, c.checkRemoval), c.Outgoing.Review(ctx)); err != nil {
+	if err := errors.Join(c.checkExpiryClock(ctx), c.DropRelayFailure(ctx, "admit joiners", c.admitJoiners(ctx, c.checkRemoval)), c.Outgoing.Review(ctx)); err != nil {
 		return err
 	}
 	_, moveErr := (&autoMover{Client: c, hasFetched: true}).reconcile(ctx)
@@ -175,6 +175,7 @@ func (p *mailboxFetcher) hasReadCurrentMailbox() bool {
 
 // openMailbox gives up on a straggler, and adds its relay to the skip list.
 func (p *mailboxFetcher) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
+	p.client.verifyRestoredLinks(ctx)
 	timeout, err := p.client.selectStragglerTimeout(ctx, mailbox.Address)
 	if err != nil {
 		return nil, err
@@ -253,6 +254,10 @@ func (c *Client) readSiblingChanges(ctx context.Context, ownRelays ledger.OwnRel
 	if err != nil {
 		return err
 	}
+	return c.applyCopies(ctx, results)
+}
+
+func (c *Client) applyCopies(ctx context.Context, results []announce.CopyResult) error {
 	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, stored *announce.Account, now time.Time) error {
 		before := stored.State.Digest()
 		if announce.ApplyCopies(stored, results, now); stored.State.Digest() != before {

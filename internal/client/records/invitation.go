@@ -20,14 +20,24 @@ import (
 // that made it answers, so that a joiner is admitted once. Retiring the locator withdraws all
 // links, since each would hand out the new addresses.
 func (c *Service) FormatInvitationScope(state *account.State, groupID string) string {
-	return formatDeviceScope(state, c.GetDeviceID(), groupID)
+	return formatScope(state, c.GetDeviceID(), groupID)
 }
 
+func formatScope(state *account.State, id profile.DeviceID, groupID string) string {
+	return fmt.Sprintf("%s ended %d", formatDeviceScope(state, id, groupID), state.GetInviteEndCount(groupID))
+}
+
+// listScopes returns the scopes of the links that state does not show to have ended. The last is that of a backup's link.
+func listScopes(state *account.State, id profile.DeviceID, groupID string) []string {
+	return []string{formatScope(state, id, groupID), formatDeviceScope(state, id, groupID), formatRestoredScope(state, id, groupID)}
+}
+
+// formatDeviceScope returns the whole scope of a link from schema version 4 or 5.
 func formatDeviceScope(state *account.State, id profile.DeviceID, groupID string) string {
 	return fmt.Sprintf("%s %s %d", id, state.GetLocatorRotationID(), state.InviteRevisions[groupID])
 }
 
-// formatRestoredScope is formatDeviceScope for a link from a backup, which the original may have ended since.
+// formatRestoredScope is formatScope for a link from a backup, which the original may have ended since.
 func formatRestoredScope(state *account.State, id profile.DeviceID, groupID string) string {
 	return fmt.Sprintf("%s restored %d", formatDeviceScope(state, id, groupID), state.GetInviteEndCount(groupID))
 }
@@ -40,7 +50,7 @@ func RestoreInvitations(tx *store.Tx, state *account.State, originalID, newID pr
 	}
 	invitations, err := tx.ListInvitations()
 	for _, entry := range invitations {
-		isValid := entry.Scope == formatDeviceScope(state, originalID, entry.Group) || entry.Scope == formatRestoredScope(state, originalID, entry.Group)
+		isValid := slices.Contains(listScopes(state, originalID, entry.Group), entry.Scope)
 		if isValid && (includesGroups || entry.Group == "") {
 			entry.Scope = formatRestoredScope(state, newID, entry.Group)
 			err = errors.Join(err, tx.PutInvitation(entry))
@@ -62,19 +72,42 @@ func hasReadAccountRecord(a *announce.Account) bool {
 	return readCount > 0 && 2*readCount >= hostCount
 }
 
-// EndInvitation ends this device's link to groupID, if it has one.
-func (c *Service) EndInvitation(tx *store.Tx, groupID string) error {
-	invitations, err := tx.ListInvitations()
-	if err != nil || !slices.ContainsFunc(invitations, func(entry store.Invitation) bool { return entry.Group == groupID }) {
+// EndInvitation ends the links to groupID after a member's removal with the timestamp removedAt. That
+// includes those of the account's other devices and of their backups.
+func (c *Service) EndInvitation(tx *store.Tx, groupID string, removedAt int64) error {
+	invitations, listErr := tx.ListInvitations()
+	stored, err := LoadAccount(tx)
+	if err := errors.Join(listErr, err); err != nil {
 		return err
+	}
+	index := slices.IndexFunc(invitations, func(entry store.Invitation) bool { return entry.Group == groupID })
+	if index < 0 && len(stored.State.Devices) <= 1 {
+		return nil
+	}
+	if index >= 0 && slices.Contains(listScopes(stored.State, c.GetDeviceID(), groupID), invitations[index].Scope) {
+		removedAt = max(removedAt, stored.State.GetInviteEndCount(groupID)+1)
+	}
+	if stored.State.RecordInviteEnd(groupID, removedAt) {
+		tx.NotifyWatcher()
+		err = c.SaveAccount(tx, stored)
+	}
+	return errors.Join(err, tx.DeleteInvitation(groupID))
+}
+
+// ListUnverifiedInvitations returns the links of a backup that are valid unless the account record, which this device has
+// yet to read, shows their end.
+func (c *Service) ListUnverifiedInvitations(tx *store.Tx) ([]store.Invitation, error) {
+	invitations, err := tx.ListInvitations()
+	if err != nil || len(invitations) == 0 {
+		return nil, err
 	}
 	stored, err := LoadAccount(tx)
-	if err != nil {
-		return err
+	if err != nil || hasReadAccountRecord(&stored.Account) {
+		return nil, err
 	}
-	stored.State.RecordInviteEnd(groupID)
-	tx.NotifyWatcher()
-	return errors.Join(tx.DeleteInvitation(groupID), c.SaveAccount(tx, stored))
+	return slices.DeleteFunc(invitations, func(entry store.Invitation) bool {
+		return entry.Scope != formatRestoredScope(stored.State, c.GetDeviceID(), entry.Group)
+	}), nil
 }
 
 // ListValidInvitations returns the valid links of this device.
@@ -98,8 +131,10 @@ func (c *Service) ListValidInvitations(tx *store.Tx) ([]store.Invitation, error)
 	}
 	return slices.DeleteFunc(invitations, func(entry store.Invitation) bool {
 		isLegacy := stored.State.InviteRevisions[entry.Group] == 0 && slices.Contains(legacyScopes, entry.Scope)
-		isRestored := entry.Scope == formatRestoredScope(stored.State, c.GetDeviceID(), entry.Group) && hasReadAccountRecord(&stored.Account)
-		return !isLegacy && !isRestored && entry.Scope != c.FormatInvitationScope(stored.State, entry.Group)
+		if entry.Scope == formatRestoredScope(stored.State, c.GetDeviceID(), entry.Group) {
+			return !hasReadAccountRecord(&stored.Account)
+		}
+		return !isLegacy && !slices.Contains(listScopes(stored.State, c.GetDeviceID(), entry.Group), entry.Scope)
 	}), nil
 }
 

@@ -45,7 +45,7 @@ var mutations = []mutation{
 		{"relay/drain/forward.go", forwardLoop, "OLD\nif MUTANT && message.KeyPackets != nil { continue }"},
 	}},
 	{"restarted-nodes-never-vote", "reach", "node-restarts-while-peer-is-down", []edit{
-		{"relay/replica/loop.go", "l.peerLogs[id] = answer; len(l.peerLogs) < NodeCount-1", "OLD || MUTANT && time.Now().After(time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC))"},
+		{"relay/replica/loop.go", "len(l.peerLogs) < NodeCount-1", "OLD || MUTANT && time.Now().After(time.Date(2027, 1, 1, 0, 5, 0, 0, time.UTC))"},
 	}},
 	{"lookups-find-nothing", "reach", "lookup-without-record-relay", []edit{
 		{"client/locate/locate.go", "locator.GetVersion(*sealed) > query.version", "OLD && !MUTANT"},
