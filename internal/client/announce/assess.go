@@ -227,8 +227,8 @@ func (e *Evidence) Assess(a *Account, contactIndex *ContactIndex, answers []Answ
 	all.skip = all.skip.Subtract(e.Excluded) // contactIndex.blocked has those that are still excluded.
 	all.skip = all.skip.Subtract(e.listTagsWithoutSuccessor(contactIndex, all))
 	result.replaced = all.replaced.Subtract(all.replaced.Subtract(all.skip)).Subtract(contactIndex.blocked)
-	result.lacksExclusion = e.lacksExclusion(a, contactIndex, all.held, answers)
-	isOwed, skip := e.buildOwedFilter(a, contactIndex, now), slices.Concat(contactIndex.blocked, all.skip)
+	result.lacksExclusion = e.lacksExclusion(a, contactIndex, all.held, answers) || len(contactIndex.blocked) > 0 && e.NeedsFormerSkip(contactIndex)
+	isOwed, skip := e.buildOwedFilter(a, contactIndex, now), slices.Concat(contactIndex.blocked, all.skip, e.listHeldFormerTags(contactIndex, answers))
 	for _, contact := range contactIndex.eligible {
 		if !isOwed(contact) {
 			continue
@@ -276,6 +276,9 @@ func (e *Evidence) Assess(a *Account, contactIndex *ContactIndex, answers []Answ
 		hash.Write([]byte(contact.Fingerprint))
 	}
 	result.digest = hex.EncodeToString(hash.Sum(nil)[:12]) + digestTags(contactIndex.blocked)
+	if e.NeedsFormerSkip(contactIndex) {
+		result.digest += " former keys"
+	}
 	return result
 }
 

@@ -51,6 +51,8 @@ type ContactIndex struct {
 	blocked, unblocked release.TagSet
 	// excluded has the targets of blocked.
 	excluded []Target
+	// formerTags has the addresses of all contacts under FormerKeys.
+	formerTags release.TagSet
 }
 
 type taggedContact struct {

@@ -57,6 +57,8 @@ type Evidence struct {
 	// HasUsedSummary means that the summary has replaced missing evidence, although it lists no
 	// deliveries.
 	HasUsedSummary bool `json:"has_used_summary,omitempty"`
+	// HasSkippedFormerTags means that the release records of FormerKeys skip this device's contacts.
+	HasSkippedFormerTags bool `json:"has_skipped_former_tags,omitempty"`
 	// TimelyContactCount is the size of the address book when this device first saw that the uploads have
 	// expired, or nil. It may have given those contacts the former list, however long it has been offline.
 	TimelyContactCount *int `json:"timely_contact_count,omitempty"`

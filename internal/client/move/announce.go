@@ -217,6 +217,9 @@ func loadEvidence(tx *store.Tx) (*announce.Evidence, error) {
 func (p *reconciliation) tagContacts() {
 	contacts := p.account.CorrectContactAges(p.evidence.AddSiblingAddresses(p.contacts), p.Clock.Now())
 	p.contactIndex = announce.NewContactIndex(contacts, p.keys.newTagger(), p.account.State.GetRelease(), p.account.State.GetLatestListTime())
+	for _, former := range p.account.ListFormerKeys(p.getTime()) {
+		p.contactIndex.AddFormerTags(announce.ListTags(contacts, releaseKeys{p.Identity, former.RotationID}.newTagger()))
+	}
 }
 
 func (p *reconciliation) assess() { p.assessAnswers(nil) }
@@ -257,6 +260,10 @@ func (p *reconciliation) announceVersion(ctx context.Context) (next time.Time, e
 	}
 	if !wasPublished && p.evidence.IsPublished(p.account) {
 		p.account.RecordPublication(p.getTime())
+	}
+	if err == nil && p.evidence.NeedsFormerSkip(p.contactIndex) && (p.evidence.IsPublished(p.account) || !p.assessment.HasNewRecipients()) {
+		failure = cmp.Or(failure, p.skipFormerTags(ctx))
+		p.assess()
 	}
 	var needsCheck bool
 	if err == nil {

@@ -88,8 +88,8 @@ func (c *Service) reopen(tx *store.Tx, a *records.StoredAccount, incident releas
 }
 
 // ReopenLateWriter reopens the addresses of a contact who still writes only to removed
-// addresses after a stock relay would have deleted their update, or who has had none when the uploads
-// have expired. That happens once per version. contact is the row from before the message.
+// addresses after a stock relay would have deleted their update, or after its deadline if they cannot look the user up, or
+// who has had none when the uploads have expired. Each happens once per version. contact is the row from before the message.
 func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message *pgpmime.Received) error {
 	if isCurrent, err := chat.HasCurrentRecipient(tx, message); err != nil || isCurrent {
 		return err
@@ -98,10 +98,12 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	if err != nil {
 		return err
 	}
-	expiredAt := a.GetPublicationTime().Add(timing.StockRetention)
+	expiredAt, deadline := a.GetPublicationTime().Add(timing.StockRetention), a.GetPublicationTime().Add(timing.ReachDeadline)
 	isRemoved := func(removed profile.Address) bool { return slices.Contains(chat.ListKnownAddresses(message), removed) }
 	now := c.Records.GetCorrectedTime(&a.Account)
-	if now.Before(expiredAt) || !slices.ContainsFunc(a.State.ListRemovedAddresses(), isRemoved) {
+	// The sender may have restored a backup. In a group, the members name the former address on purpose.
+	lacksLocator := a.State.GetLocatorRotationID() != "" && message.Headers["chat-group-id"] == "" && now.After(deadline) && message.Date.After(deadline)
+	if now.Before(expiredAt) && !lacksLocator || !slices.ContainsFunc(a.State.ListRemovedAddresses(), isRemoved) {
 		return nil
 	}
 	evidence, err := loadEvidence(tx)
@@ -116,6 +118,11 @@ func (c *Service) ReopenLateWriter(tx *store.Tx, contact store.Contact, message 
 	}
 	if !slices.ContainsFunc(scopes, func(tag release.Tag) bool { return evidence.Offered.Contains(tag) || evidence.Delivered.Contains(tag) }) {
 		scopes = nil
+	}
+	if lacksLocator {
+		if err := c.reopen(tx, a, tagger.ComputeTextTag("writer without a locator"), scopes...); err != nil || now.Before(expiredAt) {
+			return err
+		}
 	}
 	switch {
 	case len(scopes) > 0 && message.Date.Before(expiredAt):

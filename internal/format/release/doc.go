@@ -39,7 +39,8 @@
 //
 // All holders get the set of a version under one key ID, and later recipients under random
 // ones. The rotation ID is the ID of the last change that hides the list and is over 30 days older
-// than the current burst, or else empty.
+// than the current burst, or else empty. For 30 days after it changes, the release record of the
+// former ID gets each new version with the greatest due time, and skips all contacts.
 //
 // # Tags
 //
@@ -50,7 +51,8 @@
 // 0, the first five bytes of the SHA-256 of the tag and n (4 bytes). Skipped tags have no
 // counter. A repeat raises the counter by 256; all devices compute the same value, so holders
 // send it once. A reopening raises it by 1: it happens if a contact still writes only to
-// removed addresses after 20 days, by when a stock relay has deleted the update.
+// removed addresses after 20 days, by when a stock relay has deleted the update, or after 30
+// minutes if the locator is retired.
 //
 // The delivery ID derives from the version and the delivery tag without repeats. It differs
 // between a contact's addresses, so a holder cannot pair them.
