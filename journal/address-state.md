@@ -44,4 +44,4 @@ without the account record, it now reads that from the record relays before any 
 
 A device without a lease asks a retired holder for its evidence, and needs the same proof first.
 
-What remains is a [limit](../docs/guarantees.md#limits): such a sibling still logs in if no record relay answers, and so does the last fetch at a relay that can give no proof. A domain that changes hands during the 30 days is not noticed, and a stock relay's domain stays a fallback for submissions while it is fetched.
+A domain that changed hands during the 30 days was not noticed, and a chosen password had no proof. [The relay's identity key](relay-identity.md) covers both.

@@ -19,6 +19,7 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/holder"
+	"example.org/vostok/internal/relay/identity"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/movelink"
@@ -179,7 +180,8 @@ func (m *minimization) run(target offlineRelay) (err error) {
 	err = m.source.store.View(m.ctx, func(reader store.Reader) error {
 		return target.store.Update(m.ctx, func(tx *store.Tx) error {
 			account.RetireUnknownAddresses(tx)
-			return errors.Join(shutdown.CopyNotice(reader, tx), witness.CopyState(reader, tx), federation.CopyMarks(reader, tx), uptime.CopyReading(reader, tx))
+			return errors.Join(shutdown.CopyNotice(reader, tx), witness.CopyState(reader, tx), federation.CopyMarks(reader, tx), uptime.CopyReading(reader, tx),
+				identity.CopyKey(reader, tx))
 		})
 	})
 	if err != nil {

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"io"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/httpd"
+	"example.org/vostok/internal/relay/identity"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/movelink"
 	"example.org/vostok/internal/relay/partner"
@@ -34,6 +36,8 @@ import (
 // services is everything that acts on the store. It is built from the store
 // alone, so stopping one set and starting another loses nothing.
 type services struct {
+	identityKey ed25519.PrivateKey
+
 	memory *budget.Budget
 	// expiryClock is the time by which stored data expires; see package uptime.
 	expiryClock *clock.Clock
@@ -163,6 +167,9 @@ func (s *Server) buildServices(ctx context.Context) (*services, error) {
 		return nil, err
 	}
 	if set.expiryClock, err = loadExpiryClock(ctx, s.store, s.options.Clock); err != nil {
+		return nil, err
+	}
+	if set.identityKey, err = identity.Load(ctx, s.store, s.signer.GetIssuerKey()); err != nil {
 		return nil, err
 	}
 	s.buildAdmissionServices(set)

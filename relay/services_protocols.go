@@ -96,7 +96,7 @@ func (s *Server) buildAPIHandler(set *services) *httpd.Handler {
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Routes: set.routes, IssueMovedAccount: set.moveLinks.IssueAccount,
 		Memory: set.memory, Clock: s.options.Clock, Logger: s.options.Logger,
 		Limits:       api.Limits{MessageSize: s.config.Limits.MessageBytes, DrainDuration: api.Duration(s.config.Retention.Drain)},
-		RecordRelays: set.records.GetDirectory(), PartnerRelays: s.config.PartnerRelays, Gate: set.gate,
+		RecordRelays: set.records.GetDirectory(), PartnerRelays: s.config.PartnerRelays, Gate: set.gate, IdentityKey: set.identityKey,
 	})
 }
 

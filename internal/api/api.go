@@ -87,6 +87,10 @@ type Info struct {
 	Login *Credentials `json:"login,omitempty"`
 	// AnswersQueries is true if the relay answers at PathDeliveries, and other relays about its mailboxes.
 	AnswersQueries bool `json:"answers_queries,omitempty"`
+	// IdentityKey is the Ed25519 key that the relay keeps for its lifetime. IdentityProof is its signature of
+	// [FormatIdentityStatement], if the request has QueryChallenge.
+	IdentityKey   []byte `json:"identity_key,omitempty"`
+	IdentityProof []byte `json:"identity_proof,omitempty"`
 	// FreeAccounts is how many more accounts the relay accepts.
 	FreeAccounts uint64 `json:"free_accounts"`
 	// RecordRelays are relays of other operators that keep records, best first.

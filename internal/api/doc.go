@@ -13,7 +13,8 @@
 // to repeat. A success reply follows the fsync. The types below have the fields.
 //
 //	GET /info, without a login
-//	    The relay's time, limits, record relays, partners, free accounts and shutdown notice.
+//	    The relay's time, limits, record relays, partners, free accounts, shutdown notice and identity key.
+//	    With the query parameter challenge, it also has a signature of that.
 //	GET /outages/{domain}, without a login
 //	    The outage of a partner, or not_found; see package partner.
 //	PUT /account

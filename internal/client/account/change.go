@@ -178,12 +178,15 @@ func computeList(changes []Change) []address.Address {
 // ListRemovedAddresses returns the addresses that the account once had and that
 // are not in the relay list, newest first.
 func (s *State) ListRemovedAddresses() []address.Address {
-	current := s.ListAddresses()
+	isListed := map[address.Address]bool{}
+	for _, current := range s.ListAddresses() {
+		isListed[current] = true
+	}
 	var removed []address.Address
 	for _, change := range slices.Backward(s.Changes) {
 		for _, added := range change.Added {
-			if !slices.Contains(current, added.Address) && !slices.Contains(removed, added.Address) {
-				removed = append(removed, added.Address)
+			if !isListed[added.Address] {
+				isListed[added.Address], removed = true, append(removed, added.Address)
 			}
 		}
 	}
@@ -226,6 +229,9 @@ func (s *State) IsHiddenFrom(mailbox address.Address) bool {
 // hasLeftRelay reports whether a change that satisfies matches has removed mailbox since its last addition, or another
 // address on its relay. The latter counts if it left none there, until the user adds one again.
 func (s *State) hasLeftRelay(mailbox address.Address, matches func(Change) bool) bool {
+	if !slices.ContainsFunc(s.Changes, matches) {
+		return false
+	}
 	isOnRelay := func(other address.Address) bool { return other.Domain() == mailbox.Domain() }
 	hasReturned := false
 	for index, change := range slices.Backward(s.Changes) {

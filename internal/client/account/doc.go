@@ -33,7 +33,8 @@
 //
 // The optional drain_starts maps a removed address, a space and the ID of its removal to the last
 // version that its relay has confirmed, and the end of the drain. An empty entry stands for a mailed
-// order. The greater values win. The field causes no write, and travels with the next one.
+// order. The greater values win. The optional relay_pins maps the domain of an own relay to the digest
+// of its identity key, and the later sign-up wins. Neither field causes a write: both travel with the next one.
 //
 // A device's location is a digest of its host name and profile directory, and belongs to its
 // relink_count. In a removal, it says which copy of a profile is meant. A successor's split has

@@ -39,8 +39,9 @@ type State struct {
 	InviteRevisions map[string]int64 `json:"invite_revisions,omitempty"`
 	// AutoMove allows automatic moves.
 	AutoMove Switch `json:"auto_move,omitzero"`
-	// DrainStarts is read with FindDrainStart. Digest ignores it, so it causes no write of a record.
+	// DrainStarts is read with FindDrainStart, and RelayPins is by domain. Digest ignores both, so they cause no write of a record.
 	DrainStarts map[string]DrainStart `json:"drain_starts,omitempty"`
+	RelayPins   map[string]RelayPin   `json:"relay_pins,omitempty"`
 }
 
 // New returns the state of an account whose relay list is logins. Its version
@@ -88,6 +89,7 @@ func (s *State) Clone() *State {
 		InviteRevisions: maps.Clone(s.InviteRevisions),
 		AutoMove:        s.AutoMove,
 		DrainStarts:     maps.Clone(s.DrainStarts),
+		RelayPins:       maps.Clone(s.RelayPins),
 	}
 }
 
@@ -102,7 +104,8 @@ func (s *State) Merge(other *State) bool {
 	hasNewCancellations := s.PutCancellations(other.Cancellations...)
 	hasNewSetting := s.AutoMove.merge(other.AutoMove)
 	hasNewDrainStart := s.mergeDrainStarts(other.DrainStarts)
-	return hasNewDrainStart || hasNewSetting || changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewCancellations || hasNewRevision
+	hasNewPin := s.mergeRelayPins(other.RelayPins)
+	return hasNewPin || hasNewDrainStart || hasNewSetting || changes || devices || hasNewRelease || hasNewBlocks || hasNewDeletions || hasNewCancellations || hasNewRevision
 }
 
 // Includes reports whether merging other would leave the Digest of s as it is.

@@ -31,6 +31,13 @@
 //
 // # Later owners of the domain
 //
+// The account state pins the identity key of each own relay, from the sign-up or the first info
+// that has one. Before each connection that would carry the password of a removed address, the
+// device has the relay sign a challenge with that key. If the key differs, the proof for a
+// posted order does instead. The same holds for a current address that a device with siblings
+// has not reached for 30 days, if no record relay answers. A relay without a pin gives no proof
+// during the drain.
+//
 // After the drain, a device sends that domain no targets and no later version. If the relay
 // never answered, the device withholds its password and posts an order of version 0, which
 // changes nothing, until it gets an answer. A valid proof then shows that this is the same
@@ -44,8 +51,9 @@
 // the address. Devices share the confirmations in the account state. If that has neither one nor
 // a mailed order, the change is saved until the relay answers, or has failed for 30 days.
 //
-// After any other answer than the proof, the device sends nothing more. Each login for the last
-// fetch also follows a proof, if the address was flagged and has a generated password.
+// After a relay's refusal of the proof, the device sends nothing more. A server without the API
+// may be a maintenance page, so it counts as a relay that does not answer. Each login for the
+// last fetch also follows a proof, if the address was flagged and has a generated password.
 //
 // A stock relay can give no proof, so a device fetches it for the rest of its 30 days without any
 // request. To avoid a login at a relay that a sibling has left, a device with siblings that has

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -18,15 +17,9 @@ import (
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/crashpoint"
-	"example.org/vostok/internal/format/drainorder"
 )
 
-const (
-	lockName = "drain"
-	// maxBusyCount is how often a request is repeated for a busy relay before it goes by mail.
-	maxBusyCount = 3
-)
+const lockName = "drain"
 
 // ErrNotDraining means that an address is not one that the device is draining.
 var ErrNotDraining = errors.New("not a draining address")
@@ -47,16 +40,21 @@ type Obligation struct {
 // drain, so the current addresses then have entries too.
 func ListObligations(a *announce.Account) (obligations []Obligation) {
 	for _, mailbox := range a.ListMailboxes() {
-		if !mailbox.Draining && !a.State.MayHaveDrained(mailbox.Address) {
-			continue
+		if obligation, found := buildObligation(a, mailbox); found {
+			obligations = append(obligations, obligation)
 		}
-		goal := ledger.DrainGoal{State: ledger.AddressActive, Request: api.DrainRequest{Version: a.State.RequiredVersion()}}
-		if mailbox.Draining {
-			goal = buildDrainGoal(selectDrainAccount(a, mailbox.Address), mailbox.Address)
-		}
-		obligations = append(obligations, Obligation{mailbox.Credentials, goal, a.Progress.Drains[mailbox.Address], profile.AccountRequestTimeout})
 	}
 	return append(obligations, listEndedObligations(a)...)
+}
+
+func buildObligation(a *announce.Account, mailbox announce.Mailbox) (_ Obligation, found bool) {
+	obligation := Obligation{Login: mailbox.Credentials, Drain: a.Progress.Drains[mailbox.Address], RequestTimeout: profile.AccountRequestTimeout}
+	if mailbox.Draining {
+		obligation.Goal = buildDrainGoal(selectDrainAccount(a, mailbox.Address), mailbox.Address)
+		return obligation, true
+	}
+	obligation.Goal = ledger.DrainGoal{State: ledger.AddressActive, Request: api.DrainRequest{Version: a.State.RequiredVersion()}}
+	return obligation, a.State.MayHaveDrained(mailbox.Address)
 }
 
 // selectDrainAccount leaves out an unverified removal for an address that was draining before it. RepairList may
@@ -86,13 +84,14 @@ func buildDrainGoal(a *announce.Account, owner profile.Address) ledger.DrainGoal
 // retired them, or would go on forwarding to a former list. The latter lasts until the relay answers, or an order is mailed.
 // No fetch adds such a relay to the skip list, so the request itself has the timeout of a straggler.
 func listEndedObligations(a *announce.Account) (obligations []Obligation) {
+	version, changedAt := a.State.RequiredVersion(), a.State.GetLatestListTime()
 	for _, owner := range a.State.ListRemovedAddresses() {
-		drain, version := a.Progress.Drains[owner], a.State.RequiredVersion()
+		drain := a.Progress.Drains[owner]
 		login, _ := a.State.FindCredentials(owner)
 		isOutdated := drain.OrderedVersion < version && (drain.Version < version || drain.Failure.Reason != "")
 		if drain.NeedsRetirement() {
 			obligations = append(obligations, Obligation{login, drain.GetRetirementGoal(), drain, profile.StragglerTimeout})
-		} else if drain.Ended && isOutdated && drain.EndsAt.After(a.State.GetLatestListTime()) && !a.State.IsUnforwarded(owner) {
+		} else if drain.Ended && isOutdated && drain.EndsAt.After(changedAt) && !a.State.IsUnforwarded(owner) {
 			drain.Ended = false
 			obligations = append(obligations, Obligation{login, buildDrainGoal(a, owner), drain, profile.StragglerTimeout})
 		}
@@ -193,100 +192,6 @@ func (c *Service) sendDueRequests(ctx context.Context, force bool) (next time.Ti
 	return next, err
 }
 
-func (c *Service) requestDrains(ctx context.Context, a *announce.Account, due []Obligation) error {
-	requestErrors := make([]error, len(due))
-	var requests sync.WaitGroup
-	for index, obligation := range due {
-		requests.Go(func() { requestErrors[index] = c.requestDrain(ctx, a, obligation) })
-	}
-	requests.Wait()
-	return errors.Join(requestErrors...)
-}
-
-func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligation Obligation) error {
-	isVostokRelay, err := profile.Read(c.Profile, func(tx *store.Tx) (bool, error) { return records.IsVostokRelay(tx, a, obligation.Login.Address) })
-	if err != nil {
-		return err
-	}
-	obligation.Goal.LacksOrderKey = isVostokRelay && !drainorder.IsGeneratedPassword(obligation.Login.Password)
-	var reply ledger.DrainReply
-	if obligation.Goal.State == ledger.AddressDraining && obligation.Drain.MayEndByFailure() {
-		offsets := make(map[string]time.Duration)
-		c.Records.SelectClockOffset(ctx, a, offsets)
-		reply.IsDeviceOnline = len(offsets) > 0
-	}
-	// A redirected drain bypasses the list that contacts know. They find their mail absent there, and
-	// repeat it unless their lookup returns the new list.
-	if len(obligation.Goal.Request.ForwardTo) > 0 && !slices.Contains(a.State.GetLastListChange().Removed, obligation.Login.Address) {
-		_, err := c.Records.ReconcileLocator(ctx, false)
-		c.LogFailure(ctx, "write locator record", err)
-	}
-	crashpoint.Reach("client.drain.before-request")
-	// A relay that is merely busy says when to return. An order would add to its load.
-	for busyCount := 0; ; busyCount++ {
-		if reply.Status, reply.Err = c.sendRequest(ctx, obligation); reply.Err == nil && obligation.Drain.HasTimedOut() {
-			reply.Phase, reply.Err = c.fetchPhase(ctx, obligation)
-		}
-		refusal, isRefusal := errors.AsType[*api.Error](reply.Err)
-		if !isRefusal || refusal.RetryAfter == 0 || busyCount == maxBusyCount || clock.System().Sleep(ctx, min(time.Duration(refusal.RetryAfter), profile.AccountRequestTimeout)) != nil {
-			break
-		}
-	}
-	crashpoint.Reach("client.drain.after-request")
-	if errors.Is(reply.Err, api.ErrUnsupported) && isVostokRelay && obligation.Goal.State == ledger.AddressDraining && !obligation.Drain.IsFetchOnly {
-		reply.Err = fmt.Errorf("relay %s: another web server answers instead of the relay", obligation.Login.Address.Domain())
-	}
-	if obligation.Drain.NeedsOrder(obligation.Goal, reply.Err) {
-		err := c.mailDrainOrder(ctx, a, obligation)
-		c.LogFailure(ctx, "mail drain order", err)
-		reply.IsOrdered = err == nil
-	}
-	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, now time.Time) error {
-		isRetirement := obligation.Goal.State == ledger.AddressRetired
-		if isRetirement && !a.Progress.Drains[obligation.Login.Address].NeedsRetirement() {
-			return nil // The address was forgotten, or has become a current one.
-		}
-		editDrain(a, obligation.Login.Address, func(drain *ledger.Drain) { drain.ApplyReply(obligation.Goal, reply, now) })
-		if isRetirement && !a.Progress.Drains[obligation.Login.Address].NeedsRetirement() {
-			tx.NotifyWatcher() // The last fetch has waited for the answer.
-		}
-		if isRetirement && reply.Err == nil && a.Progress.Drains[obligation.Login.Address].Ended { // The relay may have accepted mail until now.
-			return tx.AddClosingMailbox(obligation.Login.Address, obligation.Login.Password)
-		}
-		return nil
-	})
-}
-
-// fetchPhase asks a relay that has given its proof about the drain, without naming any target.
-func (c *Service) fetchPhase(ctx context.Context, obligation Obligation) (ledger.DrainPhase, error) {
-	ctx, cancel := context.WithTimeout(ctx, obligation.RequestTimeout)
-	defer cancel()
-	switch _, err := c.API.GetDrain(ctx, obligation.Login); {
-	case api.HasCode(err, api.CodeRetired):
-		return ledger.DrainFinished, nil
-	case api.HasCode(err, api.CodeNotFound):
-		return ledger.DrainAbsent, nil
-	default:
-		return ledger.DrainRunning, err
-	}
-}
-
-func (c *Service) sendRequest(ctx context.Context, obligation Obligation) (api.DrainStatus, error) {
-	if obligation.Drain.IsFetchOnly && obligation.Goal.State == ledger.AddressDraining {
-		return api.DrainStatus{}, api.ErrUnsupported
-	}
-	ctx, cancel := context.WithTimeout(ctx, obligation.RequestTimeout)
-	defer cancel()
-	switch obligation.Goal.State {
-	case ledger.AddressActive:
-		return api.DrainStatus{}, c.API.DeleteDrain(ctx, obligation.Login, obligation.Goal.Request.Version)
-	case ledger.AddressRetired:
-		return c.Moves.PostRetirement(ctx, obligation.Login, obligation.Goal.Request.Version)
-	default:
-		return c.API.PutDrain(ctx, obligation.Login, obligation.Goal.Request)
-	}
-}
-
 func editDrain(a *announce.Account, owner profile.Address, edit func(*ledger.Drain)) {
 	if a.Progress.Drains == nil {
 		a.Progress.Drains = make(map[profile.Address]ledger.Drain)
@@ -296,13 +201,14 @@ func editDrain(a *announce.Account, owner profile.Address, edit func(*ledger.Dra
 	a.Progress.Drains[owner] = drain
 }
 
+// findObligation returns that of an address which the device fetches.
 func findObligation(a *announce.Account, owner profile.Address) (Obligation, bool) {
-	obligations := ListObligations(a)
-	index := slices.IndexFunc(obligations, func(obligation Obligation) bool { return obligation.Login.Address == owner })
-	if index < 0 {
+	login, _ := a.State.FindCredentials(owner)
+	isDraining := !slices.Contains(a.State.ListAddresses(), owner)
+	if login.Address == "" || isDraining && a.Progress.Drains[owner].Ended {
 		return Obligation{}, false
 	}
-	return obligations[index], true
+	return buildObligation(a, announce.Mailbox{Credentials: login, Draining: isDraining})
 }
 
 // RepeatDrain asserts the drain of owner again, if that address is draining, because its relay may have
@@ -322,6 +228,9 @@ func (c *Service) RepeatDrain(ctx context.Context, owner profile.Address) error 
 		}
 	}
 	status, requestErr := c.sendRequest(ctx, asked)
+	if repeated := asked.Drain; repeated.ApplyRepeat(asked.Goal, status, requestErr, c.Records.GetCorrectedTime(a)) == nil && repeated == asked.Drain {
+		return nil
+	}
 	return c.Records.UpdateAccount(context.WithoutCancel(ctx), func(tx *store.Tx, a *announce.Account, now time.Time) (err error) {
 		editDrain(a, owner, func(drain *ledger.Drain) {
 			// A request that has ended meanwhile has the later answer.
@@ -341,12 +250,9 @@ func (c *Service) RepeatDrain(ctx context.Context, owner profile.Address) error 
 // NoteRemoval is for a relay that drains owner or has retired it. If that is a current address,
 // the relay has lost the end of a drain, which is therefore due again.
 func (c *Service) NoteRemoval(ctx context.Context, owner profile.Address) error {
-	a, err := c.Records.ReadAccount()
-	if err != nil {
+	state, err := profile.Read(c.Profile, c.Records.LoadSharedState)
+	if err != nil || !slices.Contains(state.ListAddresses(), owner) || !state.MayHaveDrained(owner) {
 		return err
-	}
-	if obligation, found := findObligation(a, owner); !found || obligation.Goal.State != ledger.AddressActive {
-		return nil
 	}
 	return c.Records.UpdateAccount(ctx, func(tx *store.Tx, a *announce.Account, _ time.Time) error {
 		editDrain(a, owner, func(drain *ledger.Drain) { drain.IsDue = true })

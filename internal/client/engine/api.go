@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/address"
@@ -101,7 +102,7 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 		ctx = profile.WithSharedConnection(ctx, *info.Login)
 		// The relay may die before this device is online again.
 		c.LogFailure(ctx, "store the partner relays", c.Store.Update(ctx, func(tx *store.Tx) error {
-			return automove.RecordInfo(tx, created.Domain(), info, c.Clock.Now())
+			return errors.Join(automove.RecordInfo(tx, created.Domain(), info, c.Clock.Now()), c.Records.PinRelay(tx, created, info, true))
 		}))
 	}
 	err = c.reconcileChange(ctx, func() error {

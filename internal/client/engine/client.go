@@ -72,6 +72,7 @@ func newClient(options types.Options) *Client {
 	c.Chat = &chat.Service{Profile: c.Profile, Contacts: c.Contacts, Records: c.Records}
 	c.Outgoing = &outgoing.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat, Records: c.Records}
 	c.Moves = &move.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing}
+	c.LoginGuard = c.Moves.GuardLogin
 	c.Drains = &drains.Service{Profile: c.Profile, Records: c.Records, Outgoing: c.Outgoing, Moves: c.Moves}
 	c.Devices = &devices.Service{Profile: c.Profile, Records: c.Records, Moves: c.Moves}
 	c.Lookups = &locate.Service{Profile: c.Profile, Records: c.Records, Contacts: c.Contacts}

@@ -101,7 +101,8 @@ func (c *Client) saveFirstAddresses(tx *store.Tx, signUps []signUp, created time
 	err := c.Records.InitializeAccount(tx, mailboxes, announce.DrawRecordRelays(candidates), uint32(created.Unix()), flagged...)
 	for _, added := range signUps {
 		mailbox := added.info.Login.Address
-		err = errors.Join(err, tx.SetAcknowledgedCursor(mailbox, store.Cursor{}, c.Clock.Now()), automove.RecordInfo(tx, mailbox.Domain(), added.info, added.at))
+		err = errors.Join(err, tx.SetAcknowledgedCursor(mailbox, store.Cursor{}, c.Clock.Now()), automove.RecordInfo(tx, mailbox.Domain(), added.info, added.at),
+			c.Records.PinRelay(tx, mailbox, added.info, true))
 	}
 	return err
 }

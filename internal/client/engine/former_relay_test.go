@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client/types"
+	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/knownissue"
@@ -87,7 +88,7 @@ func TestLaterOwnerOfAFormerDomainGetsNoList(t *testing.T) {
 		relays.Clock().Jump(time.Hour)
 		return relays.GetStatus(2).QueuedDeliveries == 0
 	})
-	restartWithEmptyStore(t, relays, 1)
+	restartWithOtherOwner(t, relays)
 	waitForDrain("the new server has answered", false)
 	syncDevices(bob, bob)
 	if status := relays.GetStatus(1); status.Drains != 0 {
@@ -104,7 +105,14 @@ func requireNoLogin(t *testing.T, relays *relaytest.Network, former profile.Addr
 	}
 }
 
-// restartWithEmptyStore gives the domain of a stopped relay to a new server.
+// restartWithOtherOwner gives the domain of the stopped relay 1 to a new server.
+func restartWithOtherOwner(t *testing.T, relays *relaytest.Network) {
+	t.Helper()
+	replaceDKIMKey(t, relays)
+	restartWithEmptyStore(t, relays, 1)
+}
+
+// restartWithEmptyStore keeps the keys of a stopped relay.
 func restartWithEmptyStore(t *testing.T, relays *relaytest.Network, relayIndex int) {
 	t.Helper()
 	directory := relays.Config(relayIndex).Directory
@@ -138,7 +146,7 @@ func TestDeviceThatMissedTheWholeDrainGivesALaterOwnerNoList(t *testing.T) {
 				relays.WaitUntilSettled()
 				relays.Stop(1)
 				relays.Clock().Jump(40 * 24 * time.Hour)
-				restartWithEmptyStore(t, relays, 1)
+				restartWithOtherOwner(t, relays)
 				call(device)
 				for range 3 {
 					_ = device.Sync(t.Context()) // The assertion on the addresses covers a lasting failure.
@@ -157,8 +165,8 @@ func TestDeviceThatMissedTheWholeDrainGivesALaterOwnerNoList(t *testing.T) {
 	}
 }
 
-// In both cases the device sees the same from a later owner as from its own relay.
-func TestKnownIssueLaterOwnerGetsThePasswordIfNoProofIsPossible(t *testing.T) {
+// In the first case the device cannot tell a later owner from its current relay that was set up anew.
+func TestKnownIssueLaterOwnerGetsThePasswordWithoutAProof(t *testing.T) {
 	t.Parallel()
 	for name, prepare := range map[string]func(*testing.T, *relaytest.Network) (returning *testDevice, former profile.Address){
 		"no relay tells a sibling of the move": func(t *testing.T, relays *relaytest.Network) (*testDevice, profile.Address) {
@@ -169,10 +177,13 @@ func TestKnownIssueLaterOwnerGetsThePasswordIfNoProofIsPossible(t *testing.T) {
 			relays.Stop(0)
 			return sibling, former
 		},
-		"a chosen password has no order key": func(t *testing.T, relays *relaytest.Network) (*testDevice, profile.Address) {
-			former := profile.Address("chosenname@" + relays.Domain(1))
-			mover := &testDevice{t: t, relays: relays, directory: t.TempDir()}
-			mover.adoptClient(Create(t.Context(), mover.directory, "dclogin:"+former.String()+"?v=1&p=chosen-password", mover.buildOptions()))
+		"the relay had no identity key": func(t *testing.T, relays *relaytest.Network) (*testDevice, profile.Address) {
+			mover := createTestDevice(t, relays, 1)
+			require.NoError(t, mover.Records.UpdateAccount(t.Context(), func(_ *store.Tx, a *announce.Account, _ time.Time) error {
+				a.State.RelayPins = nil
+				return nil
+			}))
+			former := mover.getFirstLogin().Address
 			mover.moveTo(0)
 			return mover, former
 		},
@@ -182,8 +193,8 @@ func TestKnownIssueLaterOwnerGetsThePasswordIfNoProofIsPossible(t *testing.T) {
 			relays := relaytest.Start(t, 2, relaytest.Options{})
 			device, former := prepare(t, relays)
 			relays.Stop(1)
-			relays.Clock().Jump(40 * 24 * time.Hour)
-			restartWithEmptyStore(t, relays, 1)
+			relays.Clock().Jump(10 * 24 * time.Hour)
+			restartWithOtherOwner(t, relays)
 			for range 3 {
 				_ = device.Sync(t.Context()) // It fails at a stopped relay.
 				relays.Clock().Jump(time.Hour)

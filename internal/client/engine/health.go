@@ -81,6 +81,9 @@ func (c *Client) inspectRelay(ctx context.Context, mailbox store.Mailbox) (isMai
 			report, err := c.API.QueryDeliveries(ctx, profile.GetCredentials(mailbox), api.DeliveryRequest{IncludesMailbox: true})
 			return report.IsMailboxFull, err
 		}
+		if loginErr = c.VerifyLogin(ctx, profile.GetCredentials(mailbox)); loginErr != nil {
+			return false, loginErr
+		}
 		var session *fetch.Session
 		if session, loginErr = fetch.Dial(ctx, c.Network, mailbox.Address, mailbox.Password); loginErr == nil {
 			session.Close()

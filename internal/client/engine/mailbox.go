@@ -62,6 +62,9 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	if c.checkMailFits(mailbox.Address) != nil {
 		cursor = nil // fetchNewMail reports the error.
 	}
+	if err := c.VerifyLogin(ctx, profile.GetCredentials(mailbox)); err != nil {
+		return nil, err
+	}
 	reading := c.Clock.Mark()
 	session, err := fetch.DialAndPrefetch(ctx, c.Network, mailbox.Address, mailbox.Password, cursor)
 	if err != nil {

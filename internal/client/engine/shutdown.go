@@ -130,7 +130,8 @@ func (c *Client) readRelayInfo(ctx context.Context, mailbox profile.Address) (fa
 			state.AskedDomains = append(state.AskedDomains, domain)
 		}
 		if answer.err == nil {
-			err = errors.Join(c.correctNotice(tx, mailbox, answer.info.Shutdown), automove.RecordInfo(tx, domain, answer.info, c.Clock.Now()))
+			err = errors.Join(c.correctNotice(tx, mailbox, answer.info.Shutdown), automove.RecordInfo(tx, domain, answer.info, c.Clock.Now()),
+				c.Records.PinRelay(tx, mailbox, answer.info, false))
 		}
 		return errors.Join(err, profile.SaveJSONState(tx, noticeRecoveryStateName, state))
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/hmac"
 	"errors"
+	"slices"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/announce"
@@ -14,8 +15,11 @@ import (
 	"example.org/vostok/internal/format/drainorder"
 )
 
-// ErrOtherServer means that the server at a former domain does not have the mailbox.
-var ErrOtherServer = errors.New("the server no longer has the account")
+// ErrOtherServer means that the server at a former domain does not have the mailbox. It is a refusal.
+var ErrOtherServer error = api.Errorf(api.CodeUnauthorized, "the server at this domain has not proved that it is the relay of your account")
+
+// ErrNoRelay means that a server without the API answers at the domain of a Vostok relay. It may be a maintenance page.
+var ErrNoRelay = errors.New("another web server answers instead of the relay")
 
 // PostRetirement sends a signed retirement without a login. A server that cannot prove that it
 // has the account counts as one that lacks it.
@@ -44,8 +48,65 @@ func (c *Service) VerifyFormerRelay(ctx context.Context, a *announce.Account, lo
 	}
 	ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
 	defer cancel()
-	if _, err = c.PostRetirement(ctx, login, 0); ledger.IsAccountUnknown(err) { // Version 0 changes nothing.
+	return c.checkOrderKey(ctx, login)
+}
+
+// checkOrderKey returns nil if the server proves that it has the account of login, whose password must be a generated one.
+func (c *Service) checkOrderKey(ctx context.Context, login api.Credentials) error {
+	switch _, err := c.PostRetirement(ctx, login, 0); { // Version 0 changes nothing.
+	case errors.Is(err, api.ErrUnsupported):
+		return ErrNoRelay
+	case ledger.IsAccountUnknown(err):
 		return ErrOtherServer
+	default:
+		return err
 	}
-	return err
+}
+
+// GuardLogin implements profile.Profile.VerifyLogin. It asks the relay for a proof of its pinned identity if the
+// address is removed, or if a sibling may have removed it long ago.
+func (c *Service) GuardLogin(ctx context.Context, login api.Credentials) error {
+	pin, err := profile.Read(c.Profile, func(tx *store.Tx) (string, error) {
+		mailboxes, listErr := tx.ListMailboxes()
+		progress, _, err := tx.GetMailboxProgress(login.Address)
+		isCurrent := slices.Contains(mailboxes, store.Mailbox{Address: login.Address, Password: login.Password})
+		if err = errors.Join(listErr, err); err != nil || isCurrent && !c.Records.MayHaveMissedDrain(progress.AcknowledgedAt) {
+			return "", err
+		}
+		state, err := c.Records.LoadSharedState(tx)
+		if err != nil {
+			return "", err
+		}
+		if known, _ := state.FindCredentials(login.Address); known != login || isCurrent && !state.HasSiblings() {
+			return "", nil
+		}
+		return state.RelayPins[login.Address.Domain()].Pin, nil
+	})
+	if err != nil || pin == "" {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
+	defer cancel()
+	switch isProved, err := c.checkIdentity(ctx, login.Address.Domain(), pin); {
+	case errors.Is(err, api.ErrUnsupported):
+		return ErrNoRelay
+	case isProved || err != nil:
+		return err
+	case drainorder.IsGeneratedPassword(login.Password): // The relay may have been set up anew while the address was current.
+		return c.checkOrderKey(ctx, login)
+	}
+	return ErrOtherServer
+}
+
+func (c *Service) checkIdentity(ctx context.Context, domain, pin string) (isProved bool, _ error) {
+	select {
+	case result := <-c.identityChecks.DoChan(domain+" "+pin, func() (any, error) { return c.API.CheckIdentity(ctx, domain, pin) }):
+		isCallerFailure := errors.Is(result.Err, context.Canceled) || errors.Is(result.Err, context.DeadlineExceeded) || errors.Is(result.Err, profile.ErrRelaySkipped)
+		if result.Shared && isCallerFailure && ctx.Err() == nil {
+			return c.API.CheckIdentity(ctx, domain, pin)
+		}
+		return result.Val.(bool), result.Err
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
 }

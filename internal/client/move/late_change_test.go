@@ -1,6 +1,7 @@
 package move_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // checkForwarding fails t unless the relay old has former in the state draining, with targetCount targets.
 func checkForwarding(t *testing.T, w *simtest.World, former address.Address, targetCount int) {
 	t.Helper()
-	info, err := w.GetServer("old").ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: relay.AccountShow})
+	info, err := w.GetServer("old").ManageAccount(context.WithoutCancel(t.Context()), relay.AccountRequest{Address: former.String(), Action: relay.AccountShow})
 	if err != nil || info.State != "draining" || len(info.ForwardTo) != targetCount {
 		t.Errorf("the account is %+v with error %v, expected a drain with %d targets", info, err, targetCount)
 	}

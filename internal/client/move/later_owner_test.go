@@ -1,6 +1,7 @@
 package move_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -9,9 +10,15 @@ import (
 	"example.org/vostok/relay"
 )
 
-// hasAccount is for an erased relay, which stands for a later owner of the domain. It creates an account at any login.
+func changeOwner(t *testing.T, w *simtest.World, name string) {
+	if err := w.ChangeOwner(name); err != nil {
+		t.Error(err)
+	}
+}
+
+// hasAccount is for the relay of a later owner of the domain, which creates an account at any login.
 func hasAccount(t *testing.T, w *simtest.World, domain string, former address.Address) bool {
-	_, err := w.GetServer(domain).ManageAccount(t.Context(), relay.AccountRequest{Address: former.String(), Action: relay.AccountShow})
+	_, err := w.GetServer(domain).ManageAccount(context.WithoutCancel(t.Context()), relay.AccountRequest{Address: former.String(), Action: relay.AccountShow})
 	return err == nil
 }
 
@@ -23,7 +30,8 @@ func TestSiblingThatMissedAMoveGivesALaterOwnerNoPassword(t *testing.T) {
 				former := getStatus(t, w, "alice.0").Addresses[0]
 				runSteps(t, w, "move alice.0 new now stay=30s")
 				time.Sleep(time.Minute)
-				runSteps(t, w, "jump 40d", "erase old")
+				runSteps(t, w, "jump 40d")
+				changeOwner(t, w, "old")
 				time.Sleep(time.Minute)
 				runSteps(t, w, firstStep)
 				time.Sleep(10 * time.Minute)
@@ -45,7 +53,9 @@ func TestMoverWithoutALeaseGivesALaterOwnerNoPassword(t *testing.T) {
 		former := getStatus(t, w, "alice").Addresses[0]
 		runSteps(t, w, "move alice new stay=0s")
 		time.Sleep(20 * time.Minute)
-		runSteps(t, w, "jump 40d", "erase second", "kill new for=1h")
+		runSteps(t, w, "jump 40d")
+		changeOwner(t, w, "second")
+		runSteps(t, w, "kill new for=1h")
 		for range 3 {
 			time.Sleep(time.Minute)
 			_ = w.Do("sync alice") // It may fail at the new relay.

@@ -36,7 +36,7 @@ func TestRemovedDevicePublishesNoSavedChange(t *testing.T) {
 				time.Sleep(20 * time.Minute)
 				runSteps(t, w, "sync alice.0", "sync bob")
 				addresses := getStatus(t, w, "alice.0").Addresses
-				info, err := w.GetServer("new").ManageAccount(t.Context(), relay.AccountRequest{Address: addresses[0].String(), Action: relay.AccountShow})
+				info, err := w.GetServer("new").ManageAccount(context.WithoutCancel(t.Context()), relay.AccountRequest{Address: addresses[0].String(), Action: relay.AccountShow})
 				if err != nil || len(addresses) != 2 || info.State != "active" {
 					t.Errorf("alice.0 has the addresses %v and the account %+v with error %v, expected two active ones", addresses, info, err)
 				}

@@ -2,6 +2,8 @@
 package move
 
 import (
+	"golang.org/x/sync/singleflight"
+
 	"example.org/vostok/internal/client/outgoing"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/records"
@@ -12,4 +14,7 @@ type Service struct {
 	*profile.Profile
 	Records  *records.Service
 	Outgoing *outgoing.Service
+
+	// identityChecks lets concurrent logins at one relay share a proof.
+	identityChecks singleflight.Group
 }

@@ -2,6 +2,7 @@ package outgoing
 
 import (
 	"context"
+	"errors"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/client/fetch"
@@ -14,7 +15,7 @@ import (
 func (c *Service) AppendMail(ctx context.Context, login api.Credentials, mail Mail) error {
 	mail.content.From = login.Address
 	raw, err := pgpmime.Encrypt(c.Identity, mail.Certificate, []*cert.Certificate{mail.Certificate}, mail.content)
-	if err != nil {
+	if err := errors.Join(err, c.VerifyLogin(ctx, login)); err != nil {
 		return err
 	}
 	session, err := fetch.Dial(ctx, c.Network, login.Address, login.Password)

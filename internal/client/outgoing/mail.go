@@ -194,6 +194,9 @@ func listRoutes(tx *store.Tx, preferred profile.Address) (routes []store.Mailbox
 
 // submitThrough fails only if the relay has answered about no mail.
 func (c *Service) submitThrough(ctx context.Context, route store.Mailbox, mails []Mail) (batchResult, error) {
+	if err := c.VerifyLogin(ctx, profile.GetCredentials(route)); err != nil {
+		return batchResult{}, err
+	}
 	encrypted, encryptErrors := make([][]byte, len(mails)), make([]error, len(mails))
 	parallel.ForEach(len(mails), func(index int) {
 		if mail := mails[index]; len(mail.recipients) > 0 {

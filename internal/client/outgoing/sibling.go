@@ -264,6 +264,9 @@ func getNextMailCopy(tx *store.Tx) (store.MailCopy, error) {
 }
 
 func (c *Service) uploadMailCopiesTo(ctx context.Context, mailbox store.Mailbox) error {
+	if err := c.VerifyLogin(ctx, profile.GetCredentials(mailbox)); err != nil {
+		return err
+	}
 	session, err := fetch.Dial(ctx, c.Network, mailbox.Address, mailbox.Password)
 	if err != nil {
 		return err

@@ -55,6 +55,8 @@ type Profile struct {
 	Tunnels       *fetch.Tunnels
 	API           *api.Client
 	Submitter     *submit.Submitter
+	// LoginGuard, unless nil, implements VerifyLogin. Set it before use.
+	LoginGuard func(context.Context, api.Credentials) error
 
 	transport       http.RoundTripper
 	keyPins         keyPins
@@ -81,7 +83,7 @@ func New(options types.Options) *Profile {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
 	c.HTTPTransport = c.Network.NewHTTPTransport()
-	c.Tunnels = &fetch.Tunnels{Fallback: sharingTransport{c.HTTPTransport}, SelectRoute: selectRoute}
+	c.Tunnels = &fetch.Tunnels{Fallback: guardingTransport{c, sharingTransport{c.HTTPTransport}}, SelectRoute: selectRoute}
 	var transport http.RoundTripper = c.Tunnels
 	if options.WrapHTTPTransport != nil {
 		transport = options.WrapHTTPTransport(transport)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/client/announce"
@@ -20,6 +21,8 @@ const longAbsence = timing.DrainDuration
 type absenceCheck struct {
 	mutex  sync.Mutex
 	readAt time.Time
+	// answeredAt is when a record relay last answered ReadRecordRelays, or nil.
+	answeredAt atomic.Pointer[time.Time]
 }
 
 // getLastRecordRequest returns the zero time if the device has never asked for the account record.
@@ -70,10 +73,22 @@ func (c *Service) ReadRecordRelays(ctx context.Context) error {
 	}
 	return c.UpdateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
 		for _, result := range results {
+			if result.State != nil {
+				tx.OnCommit(func() { c.absence.answeredAt.Store(new(c.Clock.Now())) })
+			}
 			if result.State != nil && stored.State.Merge(result.State) {
 				tx.NotifyWatcher()
 			}
 		}
 		return nil
 	})
+}
+
+// MayHaveMissedDrain reports whether a sibling may have left a current relay, which this device last reached
+// at lastContact, a whole drain ago. That needs a device which no record relay has answered since.
+func (c *Service) MayHaveMissedDrain(lastContact time.Time) bool {
+	if answeredAt := c.absence.answeredAt.Load(); answeredAt != nil && answeredAt.After(lastContact) {
+		lastContact = *answeredAt
+	}
+	return !lastContact.IsZero() && c.Clock.Now().Sub(lastContact) >= longAbsence
 }

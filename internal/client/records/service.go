@@ -1,6 +1,8 @@
 package records
 
 import (
+	"sync/atomic"
+
 	"example.org/vostok/internal/client/profile"
 )
 
@@ -8,5 +10,6 @@ import (
 type Service struct {
 	*profile.Profile
 
-	absence absenceCheck
+	absence   absenceCheck
+	lastState atomic.Pointer[parsedState]
 }

@@ -2,6 +2,7 @@ package httpd
 
 import (
 	"context"
+	"crypto/ed25519"
 	"net/http"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 func (h *Handler) getInfo(request *http.Request, _ address.Address) (any, error) {
 	info, _, err := h.buildInfo(request)
 	info.RecordRelays = h.options.RecordRelays.Suggest()
+	if challenge := request.URL.Query().Get(api.QueryChallenge); challenge != "" {
+		info.IdentityProof = ed25519.Sign(h.options.IdentityKey, api.FormatIdentityStatement(info.Domain, challenge))
+	}
 	return info, err
 }
 
@@ -31,7 +35,7 @@ func (h *Handler) buildInfo(request *http.Request) (_ api.Info, accountCount uin
 	return api.Info{
 		Domain: h.options.Accounts.Domain(), Time: h.options.Clock.Now().UTC(), Limits: h.options.Limits,
 		Shutdown: capacity.Shutdown.Notice, FreeAccounts: capacity.FreeAccounts, Incarnation: h.options.Mailboxes.GetIncarnation(),
-		AnswersQueries: true, PartnerRelays: h.options.PartnerRelays,
+		AnswersQueries: true, PartnerRelays: h.options.PartnerRelays, IdentityKey: h.options.IdentityKey.Public().(ed25519.PublicKey),
 	}, capacity.ActiveAccounts, err
 }
 

@@ -7,6 +7,7 @@ package httpd
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"io"
@@ -53,6 +54,8 @@ type Options struct {
 	Limits        api.Limits
 	RecordRelays  RecordRelayDirectory
 	PartnerRelays []string
+	// IdentityKey is the result of identity.Load.
+	IdentityKey ed25519.PrivateKey
 	// IssueMovedAccount is [movelink.Service.IssueAccount].
 	IssueMovedAccount func(ctx context.Context, seed, token string) (_ account.Account, password string, _ error)
 	// Routes are served beside those of the account and its devices.

@@ -1,0 +1,111 @@
+package engine
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/vostok/client/types"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+// replaceDKIMKey gives the stopped relay 1 a key of its own.
+func replaceDKIMKey(t *testing.T, relays *relaytest.Network) {
+	t.Helper()
+	keyPEM, err := relay.GenerateDKIMKey()
+	require.NoError(t, err)
+	config := relays.Config(1)
+	require.NoError(t, os.WriteFile(filepath.Join(config.Directory, config.DKIM.KeyFile), keyPEM, 0o600))
+}
+
+// createWithChosenPassword returns a device on relay 1, for whose address the relay has no order key.
+func createWithChosenPassword(t *testing.T, relays *relaytest.Network) *testDevice {
+	device := &testDevice{t: t, relays: relays, directory: t.TempDir()}
+	return device.adoptClient(Create(t.Context(), device.directory, "dclogin:chosenname@"+relays.Domain(1)+"?v=1&p=chosen-password", device.buildOptions()))
+}
+
+func TestLaterOwnerGetsNoPasswordOfAPinnedRelay(t *testing.T) {
+	t.Parallel()
+	createMover := func(t *testing.T, relays *relaytest.Network) *testDevice { return createTestDevice(t, relays, 1) }
+	for name, test := range map[string]struct {
+		create           func(*testing.T, *relaytest.Network) *testDevice
+		absence          time.Duration
+		returnsOnSibling bool
+	}{
+		"during the drain":                     {createMover, 48 * time.Hour, false},
+		"chosen password during the drain":     {createWithChosenPassword, 48 * time.Hour, false},
+		"chosen password after the drain":      {createWithChosenPassword, 40 * 24 * time.Hour, false},
+		"no relay tells a sibling of the move": {createMover, 40 * 24 * time.Hour, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relays := relaytest.Start(t, 2, relaytest.Options{})
+			mover := test.create(t, relays)
+			former, returning := mover.getFirstLogin().Address, mover
+			if test.returnsOnSibling {
+				returning = mover.linkSibling()
+				syncDevices(returning, mover)
+			}
+			if mover.moveTo(0); test.returnsOnSibling {
+				relays.Stop(0)
+			}
+			relays.Stop(1)
+			relays.Clock().Jump(test.absence)
+			restartWithOtherOwner(t, relays)
+			for range 3 {
+				_ = returning.Sync(t.Context()) // It fails at the former address.
+				_, err := returning.GetStatus(t.Context())
+				require.NoError(t, err)
+				relays.Clock().Jump(time.Hour)
+			}
+			requireNoLogin(t, relays, former)
+		})
+	}
+}
+
+func TestFormerRelayKeepsItsIdentity(t *testing.T) {
+	t.Parallel()
+	for name, restart := range map[string]func(*testing.T, *relaytest.Network){
+		"new DKIM key": func(t *testing.T, relays *relaytest.Network) {
+			replaceDKIMKey(t, relays)
+			relays.Restart(1)
+		},
+		"empty store": func(t *testing.T, relays *relaytest.Network) { restartWithEmptyStore(t, relays, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relays := relaytest.Start(t, 2, relaytest.Options{})
+			mover := createWithChosenPassword(t, relays)
+			relays.Stop(1)
+			mover.moveTo(0)
+			restart(t, relays)
+			syncDevices(mover)
+			require.EqualValues(t, 1, relays.GetStatus(1).Drains)
+		})
+	}
+}
+
+func TestRelayThatReturnsAfter30DaysDrainsAChosenPassword(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	mover := createWithChosenPassword(t, relays)
+	former := mover.getFirstLogin().Address
+	relays.Stop(1)
+	mover.moveTo(0)
+	relays.WaitUntil("the drain has timed out", func() bool {
+		relays.Clock().Jump(6 * 24 * time.Hour)
+		syncDevices(mover)
+		a, err := mover.Records.ReadAccount()
+		return err == nil && a.Progress.Drains[former].HasTimedOut()
+	})
+	relays.Restart(1)
+	relays.Clock().Jump(2 * time.Hour)
+	syncDevices(mover)
+	status, err := mover.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []types.DrainStatus{{Address: former, EndsAt: status.Drains[0].EndsAt, Forwarding: true}}, status.Drains)
+}
