@@ -208,12 +208,16 @@ func (s *Server) ManageAccount(ctx context.Context, request AccountRequest) (inf
 	}
 	err = s.useServices(func(set *services) error {
 		var password string
+		recoverAccount := set.accounts.Recover
+		if request.Action == AccountShow {
+			recoverAccount = set.accounts.RecoverCopies
+		}
 		if request.Action == AccountCreate {
 			password = set.accounts.IssuePassword(owner)
 			if err := set.accounts.Register(ctx, owner, password); err != nil {
 				return fmt.Errorf("cannot create %s: %s", owner, strings.TrimPrefix(err.Error(), account.ErrDenied.Error()+": "))
 			}
-		} else if err := set.accounts.Recover(ctx, owner); err != nil {
+		} else if err := recoverAccount(ctx, owner); err != nil {
 			return fmt.Errorf("%s: %w", owner, err)
 		} else if request.Action != AccountShow {
 			if err := s.store.Update(ctx, func(tx *store.Tx) error { return applyAccountAction(tx, set, owner, request.Action) }); err != nil {

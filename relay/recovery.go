@@ -50,6 +50,7 @@ func (s *Server) buildCopies(ctx context.Context, set *services) error {
 	set.copies = witness.NewCopies(options)
 	set.accounts.KeepCopies(set.copies)
 	set.drains.KeepCopies(set.copies, s.options.Clock)
+	set.drains.RecoverForMail()
 	set.shutdown.KeepCopies(set.copies, func() { set.records.GetDirectory().Announce(); set.partners.Announce() })
 	set.gate.KeepCopies(set.copies)
 	set.queue.KeepCopies(set.copies)

@@ -79,9 +79,18 @@ func (s *Service) findRecoveredAccount(ctx context.Context, owner address.Addres
 	return stored, found, lookup, err
 }
 
-// Recover precedes an operator's command for owner. It brings back what the store has lost of that account,
-// and returns an error if a missing one may be on a witness that does not answer.
+// RecoverCopies brings back what the store has lost of the account of owner, and returns an error if a
+// missing one may be on a witness that does not answer.
+func (s *Service) RecoverCopies(ctx context.Context, owner address.Address) error {
+	return s.recoverAccount(ctx, owner, false)
+}
+
+// Recover is RecoverCopies before an operator's change. It also creates the account of an issued address, which may have no copy.
 func (s *Service) Recover(ctx context.Context, owner address.Address) error {
+	return s.recoverAccount(ctx, owner, s.IsIssuedAddress(owner))
+}
+
+func (s *Service) recoverAccount(ctx context.Context, owner address.Address, createsIssued bool) error {
 	stored, found, err := s.findAccount(ctx, owner)
 	if err != nil {
 		return err
@@ -90,7 +99,7 @@ func (s *Service) Recover(ctx context.Context, owner address.Address) error {
 	switch {
 	case err != nil || found:
 		return err
-	case s.IsIssuedAddress(owner):
+	case createsIssued:
 		return s.store.Update(ctx, func(tx *store.Tx) error {
 			return errors.Join(s.InsertCopy(tx, owner, Account{verifier: verifier{scheme: schemeIssued}}.EncodeCopy()), lookup.Apply(tx))
 		})

@@ -3,6 +3,7 @@ package witness
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"example.org/vostok/internal/address"
@@ -61,6 +62,8 @@ type setting struct {
 type accountKind struct {
 	name  string
 	apply func(tx *store.Tx, owner address.Address, value []byte) (isApplied bool, _ error)
+	// isNeededForMail is nil without RecoverForMail.
+	isNeededForMail func(value []byte) bool
 }
 
 // NewCopies returns the copies of one relay. Register the values and call Load before the first transaction.
@@ -80,7 +83,13 @@ func (c *Copies) RegisterSetting(name string, apply func(tx *store.Tx, value []b
 // order of their registration. If apply returns false, it is called once more after the owner's other
 // copies, which may create the account.
 func (c *Copies) RegisterAccountValue(kind string, apply func(tx *store.Tx, owner address.Address, value []byte) (isApplied bool, _ error)) {
-	c.accountKinds = append(c.accountKinds, accountKind{kind, apply})
+	c.accountKinds = append(c.accountKinds, accountKind{name: kind, apply: apply})
+}
+
+// RecoverForMail has deferred mail bring a missing account back if isNeeded accepts its value of the registered kind. Any
+// other account waits for its owner, because its creation counts as a login.
+func (c *Copies) RecoverForMail(kind string, isNeeded func(value []byte) bool) {
+	c.accountKinds[slices.IndexFunc(c.accountKinds, func(entry accountKind) bool { return entry.name == kind })].isNeededForMail = isNeeded
 }
 
 // FormatName returns the name of one account's value.

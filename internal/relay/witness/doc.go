@@ -42,7 +42,7 @@
 //  2. A scan reads the copies of all accounts. Until its end, a login reads those of its own account.
 //     A source that is silent is scanned when it returns.
 //  3. A missing account is looked up at each login, operator's command and deferred mail. The copies are
-//     applied in the transaction that creates it.
+//     applied in the transaction that creates it. Mail creates only an account whose owner has left.
 //
 // A missing account with a chosen name is created only once every source has answered. One with issued
 // credentials is created at once, and the silent sources are scanned again. A source is given up after

@@ -36,6 +36,15 @@ func (l Lookup) HasCopies() bool { return l.found != nil }
 // IsComplete reports whether every witness that may have a copy of a missing account has answered.
 func (l Lookup) IsComplete() bool { return len(l.silent) == 0 }
 
+func (l Lookup) isNeededForMail() bool {
+	for index, candidate := range l.found {
+		if isNeeded := l.copies.accountKinds[index].isNeededForMail; isNeeded != nil && candidate.revision > 0 && isNeeded(candidate.value) {
+			return true
+		}
+	}
+	return false
+}
+
 // Apply applies the copies, which may create the account. The silent witnesses are asked again by a scan.
 func (l Lookup) Apply(tx *store.Tx) error {
 	for range 2 {
@@ -108,6 +117,9 @@ func (c *Copies) applyLookups(ctx context.Context, lookups []Lookup) error {
 
 // listSources returns the relays that may have lost copies, once the first search for them has ended.
 func (c *Copies) listSources(ctx context.Context) ([]string, error) {
+	if lost, err := readLoss(ctx, c.options.Store); err != nil || !lost.needsSearch {
+		return lost.listSources(), err
+	}
 	select {
 	case <-c.searched:
 	case <-ctx.Done():
@@ -180,7 +192,7 @@ func (c *Copies) lookUpMissingAccounts(ctx context.Context) {
 		if len(sources) > 0 {
 			var lookups []Lookup
 			if lookups, _, err = c.lookUpAccounts(ctx, sources, slices.Compact(owners), true); err == nil {
-				err = c.applyLookups(ctx, lookups)
+				err = c.applyLookups(ctx, slices.DeleteFunc(lookups, func(lookup Lookup) bool { return !lookup.isNeededForMail() }))
 			}
 		}
 		if err != nil && ctx.Err() == nil {

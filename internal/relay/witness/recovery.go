@@ -168,9 +168,6 @@ func (c *Copies) runRecovery(ctx context.Context) {
 	r := recovery{Copies: c, searchedRelays: map[string]bool{}, searchEndsAt: timeSource.Now().Add(renewalInterval)}
 	for attemptCount := 0; ctx.Err() == nil; attemptCount++ {
 		lost, err := readLoss(ctx, c.options.Store)
-		if !lost.needsSearch {
-			finishSearch()
-		}
 		if err == nil {
 			lost, err = r.probeSources(ctx, lost)
 		}
