@@ -74,7 +74,7 @@ func TestDeltaChatMovesWithTheLinkInItsConnectivityView(t *testing.T) {
 	bob.waitForTexts(bobToCarol, "to both mailboxes", "from Vostok")
 }
 
-func TestDeltaChatMovesWithTheLinkInTheRefusalOfAMinimalRelay(t *testing.T) {
+func TestDeltaChatKeepsItsMessageAndMovesWithTheLinkOfAMinimalRelay(t *testing.T) {
 	relays, bob, carol := startMoveNetwork(t)
 	carolID, bobToCarol := bob.importCard(carol.exportCard())
 	carol.importCard(bob.exportCard())
@@ -84,15 +84,14 @@ func TestDeltaChatMovesWithTheLinkInTheRefusalOfAMinimalRelay(t *testing.T) {
 	bob.callMethod(nil, "start_io")
 	bob.waitForAddresses(carolID, carolAddresses...)
 
-	var messageID int
-	var message struct{ Error string }
-	bob.callMethod(&messageID, "misc_send_text_message", bobToCarol, "refused")
-	relays.WaitUntil("the message shows the link", func() bool {
-		bob.callMethod(&message, "get_message", messageID)
-		return relaytest.FindMoveLink(message.Error) != ""
+	bob.callMethod(nil, "misc_send_text_message", bobToCarol, "waiting")
+	var view string
+	relays.WaitUntil("the view has the failure and the link", func() bool {
+		bob.callMethod(&view, "get_connectivity_html")
+		return strings.Contains(view, "SMTP connection failure") && relaytest.FindMoveLink(view) != ""
 	})
-	bob.callMethod(nil, "add_transport_from_qr", bob.openMoveLink(message.Error))
+	bob.callMethod(nil, "add_transport_from_qr", bob.openMoveLink(html.UnescapeString(view)))
 	bob.callMethod(nil, "delete_transport", bob.login.Address)
 	bob.sendText(bobToCarol, "from the new relay")
-	relays.WaitUntil("Carol has the message", func() bool { return strings.Contains(strings.Join(carol.listTexts(), "\n"), "from the new relay") })
+	carol.waitForTexts("waiting", "from the new relay")
 }

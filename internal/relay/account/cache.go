@@ -60,7 +60,7 @@ func (c *loginCache) remove(owner address.Address) {
 // recordChange runs when a transaction writes account. isNew spares the cached reads
 // that are in progress, none of which has found that address.
 func (c *loginCache) recordChange(tx *store.Tx, account Account, isNew bool) {
-	if account.State == Deleted || account.Restriction != Unrestricted {
+	if account.State != Active || account.Restriction != Unrestricted {
 		c.mutex.Lock()
 		if c.isDeniedSetFull = c.isDeniedSetFull || len(c.denied) == maxDeniedAccounts; c.isDeniedSetFull {
 			c.denied = nil

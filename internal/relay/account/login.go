@@ -112,6 +112,16 @@ func (s *Service) logIn(ctx context.Context, owner address.Address, password str
 // in. A connection calls it before it acts for an account that has logged in to this
 // Service earlier, which usually takes no read.
 func (s *Service) CheckAccess(reader store.Reader, owner address.Address) error {
+	return s.checkAccess(reader, owner, Retired)
+}
+
+// CheckSubmission is CheckAccess for sending mail, which a retired account cannot.
+func (s *Service) CheckSubmission(reader store.Reader, owner address.Address) error {
+	return s.checkAccess(reader, owner, Active)
+}
+
+// checkAccess denies an account whose state follows lastState.
+func (s *Service) checkAccess(reader store.Reader, owner address.Address, lastState State) error {
 	if !s.logins.mayBeDenied(owner) {
 		return nil
 	}
@@ -119,7 +129,7 @@ func (s *Service) CheckAccess(reader store.Reader, owner address.Address) error 
 	switch {
 	case err != nil:
 		return err
-	case !found || account.State == Deleted:
+	case !found || account.State > lastState:
 		return ErrRetired
 	case account.Restriction != Unrestricted:
 		return ErrRestricted

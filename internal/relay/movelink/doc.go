@@ -25,7 +25,8 @@
 //   - redeem, with address, ticket and a target on the sender's domain, when the new account
 //     has sent a command after its first SELECT, and so has read the response. The drain
 //     starts, like an operator's forward. The first redemption of a generation wins, and
-//     repeating it changes nothing.
+//     repeating it changes nothing. While the account is restricted or missing, a valid ticket
+//     gets a temporary failure.
 //
 // The successor stores the ticket with the account, retries at least every 10 minutes, and
 // repeats a success daily for 5 weeks, in case the origin is restored. A ticket stays valid if

@@ -16,7 +16,6 @@ import (
 	"example.org/vostok/internal/relay/admission"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/peer"
-	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
@@ -60,15 +59,14 @@ type Options struct {
 
 // Service has both roles, and is safe for concurrent use.
 type Service struct {
-	options         Options
-	timers          *schedule.Schedule
-	probes          singleflight.Group
-	messageRefusals *ratelimit.Limiter[address.Address]
+	options Options
+	timers  *schedule.Schedule
+	probes  singleflight.Group
 }
 
 // New returns the service. Call it before the first transaction.
 func New(options Options) *Service {
-	s := &Service{options: options, messageRefusals: ratelimit.New[address.Address](options.Clock, messageRefusalsPerDay, 24*time.Hour)}
+	s := &Service{options: options}
 	s.timers = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableTimers, s.scheduleNextAttempt)
 	s.timers.SetBatchSize(concurrentRedemptions)
 	s.timers.SetPrefetch(s.redeemTicket)

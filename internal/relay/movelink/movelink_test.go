@@ -248,11 +248,9 @@ func TestOnlyTheOwnerWithoutDevicesSeesTheLink(t *testing.T) {
 	require.NoError(t, n.API().DeleteDevice(t.Context(), n.old, "the-phone"))
 
 	n.Minimize(0)
-	for _, expectedCode := range []int{550, 550, 550, 535} {
-		err := n.SubmitMail(n.old, relaytest.NewMail(t, n.old.Address), n.sender.Address)
-		if refusal, isRefusal := errors.AsType[*smtp.SMTPError](err); !isRefusal || refusal.Code != expectedCode || relaytest.FindMoveLink(refusal.Message) == "" {
-			t.Errorf("the minimal relay returned %v, expected %d with the link", err, expectedCode)
-		}
+	err := n.SubmitMail(n.old, relaytest.NewMail(t, n.old.Address), n.sender.Address)
+	if refusal, isRefusal := errors.AsType[*smtp.SMTPError](err); !isRefusal || refusal.Code != 535 || relaytest.FindMoveLink(refusal.Message) == "" {
+		t.Errorf("the minimal relay returned %v, expected a refused login with the link", err)
 	}
 	require.NoError(t, n.SubmitMail(n.sender, relaytest.NewMail(t, n.sender.Address), n.old.Address))
 	n.WaitUntil("the sender has a bounce", func() bool { return bytes.Contains(bytes.Join(n.FetchMail(n.sender), nil), []byte("no such mailbox")) })
@@ -277,6 +275,36 @@ func TestRedemptionOutlastsOutagesAndAChangedNotice(t *testing.T) {
 	n.Restart(0)
 	n.waitWithJumps(10*time.Minute, func() bool { return n.listTargets() != nil })
 	n.requireMail(current, backlog)
+}
+
+func TestRedemptionWaitsForARestrictedOrLostAccount(t *testing.T) {
+	t.Parallel()
+	n, backup := moveNetwork{Network: relaytest.Start(t, 2, relaytest.Options{}), t: t}, t.TempDir()+"/store"
+	n.Stop(0)
+	require.NoError(t, os.CopyFS(backup, os.DirFS(n.Config(0).Directory+"/store")))
+	n.Restart(0)
+	n.old = n.CreateAccount(0)
+	n.suggestRelays("relay2.test")
+	url := n.getPageURL()
+	ticket := n.callOrigin(1, fmt.Sprintf(`{"operation": "check", "address": %q, "code": %q}`, n.old.Address, url[strings.LastIndex(url, ".")+1:])).Ticket
+	redemption := fmt.Sprintf(`{"operation": "redeem", "address": %q, "ticket": %s, "target": "user@relay2.test"}`, n.old.Address, ticket)
+	requireTemporaryFailure := func() {
+		response, err := n.NewPeer(1, n.Domain(1)).Call(t.Context(), n.Domain(0), peer.KindMoveLink, []byte(redemption))
+		require.NoError(t, err)
+		require.Equal(t, peer.StatusUnavailable, response.Status)
+	}
+	for _, action := range []relay.AccountAction{relay.AccountSuspend, relay.AccountBan} {
+		n.manageAccount(relay.AccountRequest{Action: action})
+		requireTemporaryFailure()
+	}
+	n.Stop(0)
+	require.NoError(t, os.RemoveAll(n.Config(0).Directory+"/store"))
+	require.NoError(t, os.CopyFS(n.Config(0).Directory+"/store", os.DirFS(backup)))
+	n.RestartWithoutWitnesses(0)
+	requireTemporaryFailure()
+	n.selectMailbox(n.old)
+	require.False(t, n.callOrigin(1, redemption).IsRefused)
+	require.Equal(t, []address.Address{"user@relay2.test"}, n.listTargets())
 }
 
 // waitWithJumps advances the clock by step at each of the first polls, so that a retry that is scheduled late becomes due too.

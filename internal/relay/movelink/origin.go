@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/url"
 	"slices"
@@ -45,12 +46,18 @@ func (r Redemption) Save(tx *store.Tx, owner address.Address) {
 	}
 }
 
+// errUnavailable is the ErrInvalidToken of an account that may be able to move later: an operator
+// lifts a restriction, and a login or a witness brings back an account that a restore has lost.
+var errUnavailable = fmt.Errorf("%w", ErrInvalidToken)
+
 // loadForMove is LoadRedemption for an account that may use a move link. It returns ErrInvalidToken for
 // one that cannot log in, and for one with linked devices, which decide about its drain themselves.
 func (s *Service) loadForMove(reader store.Reader, owner address.Address) (Redemption, error) {
 	holder, found, err := s.options.Accounts.Get(reader, owner)
-	if err != nil || !found || holder.State == account.Deleted || holder.Restriction != account.Unrestricted {
+	if err != nil || holder.State == account.Deleted {
 		return Redemption{}, cmp.Or(err, ErrInvalidToken)
+	} else if !found || holder.Restriction != account.Unrestricted {
+		return Redemption{}, errUnavailable
 	}
 	if devices, err := s.options.Mailboxes.ListDevices(reader, owner); err != nil || len(devices) > 0 {
 		return Redemption{}, cmp.Or(err, ErrInvalidToken)
@@ -65,12 +72,8 @@ func (s *Service) FormatAdvice(reader store.Reader, owner address.Address) (line
 	if state.Notice == nil {
 		return "", false, err
 	}
-	isSubscriber, err := shutdown.IsSubscriber(reader, owner)
-	if err != nil {
-		return "", false, err
-	}
 	current, err := s.loadForMove(reader, owner)
-	if isSubscriber || errors.Is(err, ErrInvalidToken) {
+	if errors.Is(err, ErrInvalidToken) {
 		return notice.FormatLine(state.Notice), false, nil
 	} else if err != nil {
 		return "", false, err
@@ -86,17 +89,6 @@ func (s *Service) loadProgress(reader store.Reader, owner address.Address) (targ
 	targets, targetsErr := s.options.Drains.ListTargets(reader, owner)
 	hasMoved, err := s.options.Drains.HasMoved(reader, holder)
 	return targets, hasMoved, errors.Join(accountErr, targetsErr, err)
-}
-
-// messageRefusalsPerDay leaves room for read receipts, whose refusal no user sees.
-const messageRefusalsPerDay = 3
-
-// AdmitMessageRefusal reports whether a retired account with a move link should have its next message refused, instead of its
-// login. Delta Chat shows only the former on the message. It is limited, because after the latter the app keeps the
-// message, and sends it through another relay if it has one.
-func (s *Service) AdmitMessageRefusal(reader store.Reader, holder account.Account) bool {
-	hasMoved, err := s.options.Drains.HasMoved(reader, holder)
-	return err == nil && !hasMoved && s.messageRefusals.Allow(holder.Address, 1)
 }
 
 // verifyToken returns ErrInvalidToken unless a shutdown is announced, and code is a current one of owner.
@@ -201,16 +193,19 @@ func (s *Service) issueTicket(ctx context.Context, successor string, received re
 func (s *Service) applyTicket(ctx context.Context, successor string, received request) error {
 	if target, err := address.Parse(received.Target.String()); err != nil || target != received.Target || target.Domain() != successor {
 		return ErrInvalidToken
+	} else if !s.verifyCode(received.Ticket.Code, received.Address, received.Ticket.Generation, successor, ticketWeeks) {
+		return ErrInvalidToken
 	}
 	next := Redemption{received.Ticket.Generation + 1, received.Target}
 	var isNew bool
 	checkTicket := func(reader store.Reader) error {
 		current, err := s.loadForMove(reader, received.Address)
-		if err != nil {
+		if errors.Is(err, errUnavailable) { // A refusal would make the successor delete the ticket.
+			return errors.New("the account is restricted or missing")
+		} else if err != nil {
 			return err
 		}
-		isNew = next.nextGeneration > current.nextGeneration
-		if !s.verifyCode(received.Ticket.Code, received.Address, received.Ticket.Generation, successor, ticketWeeks) || !isNew && current != next {
+		if isNew = next.nextGeneration > current.nextGeneration; !isNew && current != next {
 			return ErrInvalidToken
 		}
 		return nil

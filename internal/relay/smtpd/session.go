@@ -47,8 +47,6 @@ type session struct {
 	isClosing      bool
 	login          address.Address
 	malformedCount int
-	// messageRefusal, unless nil, answers the next MAIL of a retired account. login is then empty.
-	messageRefusal *reply
 	// unreadCommand is a line that ended a sequence of BDAT commands, or "".
 	unreadCommand string
 	// transaction is nil before MAIL.
@@ -248,8 +246,6 @@ func (s *session) runMail(arguments string) error {
 	switch {
 	case !s.conn.HasTLS():
 		return replyNeedsTLS
-	case s.messageRefusal != nil:
-		return s.refuseMessage()
 	case !s.isGreeted || s.transaction != nil:
 		return newReply(503, "5.5.1 MAIL must follow EHLO, RSET or a message")
 	case err != nil:

@@ -34,7 +34,7 @@ func (s *session) runAuth(arguments string) error {
 		return newReply(502, "5.5.1 this port has no authentication")
 	case !s.conn.HasTLS():
 		return replyNeedsTLS
-	case !s.isGreeted || s.login != "" || s.messageRefusal != nil:
+	case !s.isGreeted || s.login != "":
 		return newReply(503, "5.5.1 AUTH must follow EHLO, and can succeed once")
 	case !strings.EqualFold(mechanism, "PLAIN"):
 		return newReply(504, "5.5.4 the only mechanism is PLAIN")
@@ -60,7 +60,7 @@ func (s *session) logIn(userName, password string) error {
 	}
 	holder, err := s.Accounts.Login(s.ctx, login, password)
 	if err == nil && holder.State != account.Active {
-		err = s.refuseRetired(holder)
+		err = s.explainRetirement(login)
 	}
 	switch {
 	case errors.Is(err, account.ErrDenied):
@@ -70,9 +70,7 @@ func (s *session) logIn(userName, password string) error {
 	case err != nil:
 		return err
 	}
-	if s.messageRefusal == nil {
-		s.ctx, s.login = s.Gate.ChargeAccount(s.ctx, holder), login
-	}
+	s.ctx, s.login = s.Gate.ChargeAccount(s.ctx, holder), login
 	s.addReply(newReply(235, "2.7.0 authenticated"))
 	return nil
 }
@@ -159,7 +157,7 @@ func (submissionPolicy) prepareMessage(s *session, received *wire.Message) (stor
 	s.Queue.WaitForTurn(s.ctx, s.login, message, s.flushReplies)
 	terms := queue.Terms{Owner: s.login, Origin: queue.Origin{Kind: queue.KindSubmission, Reference: encodeReference(s.login, header.MessageID)}}
 	return func(tx *store.Tx) (*reply, error) {
-		err := s.Accounts.CheckAccess(tx, terms.Owner)
+		err := s.Accounts.CheckSubmission(tx, terms.Owner)
 		if err != nil {
 			return replyOK, err
 		}
