@@ -50,7 +50,8 @@ func (s *Server) buildDrainServices(set *services) {
 	set.drains = drain.New(drain.Options{
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: set.expiryClock, Logger: logger,
 		Duration: time.Duration(s.config.Retention.Drain), AdmitRecipients: set.gate.AdmitCopies, GetClosingDate: shutdown.GetClosingDate,
-		MemoryBytes: s.config.Limits.GetMemoryBytes() / drainMemoryDivisor,
+		GetClosingExpiry: shutdown.GetClosingExpiry,
+		MemoryBytes:      s.config.Limits.GetMemoryBytes() / drainMemoryDivisor,
 	})
 	set.queue.WatchLosses(set.drains.NoteLoss)
 	set.routes = append(set.routes, httpd.DrainAPI{Drains: set.drains}.ListRoutes()...)

@@ -126,7 +126,7 @@ type Forward struct {
 }
 
 // SetForward starts, redirects or stops the drain of an account whose client
-// cannot ask for one. Like any drain, it ends with the address's retirement.
+// cannot ask for one. It ends with the address's retirement, once the client no longer logs in.
 func (s *Server) SetForward(ctx context.Context, forward Forward) (Forward, error) {
 	owner, err := address.Parse(forward.Address)
 	if err != nil {

@@ -172,8 +172,8 @@ func TestEverySubscriberGetsOneEncryptedNotice(t *testing.T) {
 				cleartextCount++
 			}
 		}
-		if len(texts) != 3 || texts[2] != notice.FormatText("relay1.test", shutdown) || cleartextCount != 1 {
-			t.Fatalf("%s has %q and %d cleartext mails, expected the confirmation, the welcome and the notice in both forms", login.Address, texts, cleartextCount)
+		if len(texts) != 4 || texts[3] != notice.FormatText("relay1.test", shutdown) || cleartextCount != 1 {
+			t.Fatalf("%s has %q and %d cleartext mails, expected the handshake, the channel's introduction, the confirmation and the notice in both forms", login.Address, texts, cleartextCount)
 		}
 	}
 }

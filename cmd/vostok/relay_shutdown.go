@@ -121,7 +121,8 @@ func (c *relayCommands) newForwardCommand() *cobra.Command {
 		Long: `Drain an address for a user whose app cannot ask for that, such as Delta Chat.
 
 The relay forwards the stored and all new mail. When the drain ends, the address
-is retired; this command gives a retired address a new drain.`,
+is retired. The drain lasts for retention.drain after the app's last login here.
+This command gives a retired address a new drain.`,
 		Example: `  vostok relay forward alice@chat.example.org alice@chat.example.net
   vostok relay forward --stop alice@chat.example.org`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -146,6 +147,6 @@ is retired; this command gives a retired address a new drain.`,
 			})
 		},
 	}
-	command.Flags().BoolVar(&stop, "stop", false, "stop the drain and keep the address")
+	command.Flags().BoolVar(&stop, "stop", false, "stop forwarding; the address stays active unless its user has removed it")
 	return command
 }

@@ -255,7 +255,7 @@ func TestDeltaChatUserWhoReturnsFindsTheNoticeOnAMinimalRelay(t *testing.T) {
 	relays.Reconfigure(0, func(config *relay.Config) { *config = loaded })
 	relays.Clock().Jump(400 * 24 * time.Hour)
 	bob.callMethod(nil, "start_io")
-	bob.waitForTexts(chatID, notice.FormatConfirmation(bob.login.Address, nil), notice.FormatClosed("relay1.test", result.Notice))
+	bob.waitForTexts(bob.findNoticeChannel(), notice.FormatChannelIntroduction("relay1.test"), notice.FormatClosed("relay1.test", result.Notice))
 	bob.waitForTexts(bobToAlice, "never fetched")
 	if err := relays.SubmitMail(bob.login, relaytest.NewMail(t, bob.login.Address), alice.login.Address); err == nil || relaytest.FindMoveLink(err.Error()) == "" {
 		t.Errorf("a submission returned %v, expected a refusal with the move link", err)

@@ -30,7 +30,7 @@ func TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing(t *testing.T) 
 	t.Parallel()
 	relays := relaytest.Start(t, 2, relaytest.Options{})
 	early, late := newDeltaChatUser(t, relays, 0, "Early"), newDeltaChatUser(t, relays, 0, "Late")
-	welcome := "Your address " + early.login.Address.String() + " is subscribed. If relay1.test is going to shut down, it will tell you in this chat. Nobody reads your replies."
+	welcome := "Your address " + early.login.Address.String() + " is subscribed. Nobody reads your replies."
 	earlyChatID := early.subscribeToNotices()
 	early.waitForTexts(earlyChatID, welcome)
 	early.sendText(earlyChatID, "This gets no answer")
@@ -43,7 +43,8 @@ func TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing(t *testing.T) 
 	require.NoError(t, err)
 	early.callMethod(nil, "stop_io") // Skips the delay before it reconnects.
 	early.callMethod(nil, "start_io")
-	early.waitForTexts(earlyChatID, welcome, announcement)
+	introduction := notice.FormatChannelIntroduction("relay1.test")
+	early.waitForTexts(early.findNoticeChannel(), introduction, announcement)
 	status, err := relays.Server(0).GetFullStatus(t.Context())
 	if expected := (relay.Awareness{Notified: 1, Unnotifiable: 1}); err != nil || *status.Census.Awareness != expected {
 		t.Fatalf("the census is %+v with the error %v, expected %+v", status.Census.Awareness, err, expected)
@@ -54,8 +55,9 @@ func TestDeltaChatWithDefaultSettingsShowsNoticesAfterSubscribing(t *testing.T) 
 
 	_, err = relays.Server(0).SetShutdown(t.Context(), nil)
 	require.NoError(t, err)
-	early.waitForTexts(earlyChatID, welcome, announcement, withdrawal)
-	late.waitForTexts(lateChatID, confirmation, withdrawal)
+	early.waitForTexts(early.findNoticeChannel(), introduction, announcement, withdrawal)
+	late.waitForTexts(late.findNoticeChannel(), introduction, withdrawal)
+	early.waitForTexts(earlyChatID, welcome)
 }
 
 // With force_encryption, which is its default, the core downloads no cleartext mail.
@@ -131,7 +133,7 @@ func TestDeltaChatSubscribesBeforeItsSignUp(t *testing.T) {
 			bob.waitForTexts(chatID, expected...)
 			result, err := relays.Server(0).SetShutdown(t.Context(), &relay.ShutdownNotice{Date: time.Now().AddDate(1, 0, 0)})
 			require.NoError(t, err)
-			bob.waitForTexts(chatID, append(expected, notice.FormatText("relay1.test", result.Notice))...)
+			bob.waitForTexts(bob.findNoticeChannel(), notice.FormatChannelIntroduction("relay1.test"), notice.FormatText("relay1.test", result.Notice))
 		})
 	}
 }

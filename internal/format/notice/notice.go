@@ -104,7 +104,12 @@ func FormatConfirmation(owner address.Address, shutdown *api.ShutdownNotice) str
 	if shutdown != nil {
 		return text + "\n\n" + FormatText(owner.Domain(), shutdown)
 	}
-	return text + " If " + owner.Domain() + " is going to shut down, it will tell you in this chat. Nobody reads your replies."
+	return text + " Nobody reads your replies."
+}
+
+// FormatChannelIntroduction returns the first text in the channel of a subscriber of the relay at domain.
+func FormatChannelIntroduction(domain string) string {
+	return "If " + domain + " is going to shut down, it will tell you here. Keep this channel: if you remove the relay, your app then tells it where to forward your mail."
 }
 
 // FormatChallenge returns the text whose read receipt, or any reply to which, subscribes owner.

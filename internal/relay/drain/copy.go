@@ -17,6 +17,9 @@ import (
 
 const stateCopyKind, restrictionCopyKind, copyVersion = "address", "restriction", 1
 
+// overrideCopyVersion is that of the copy of an override, which ends with ownerPhase.
+const overrideCopyVersion = 2
+
 // unreadCopyDelay postpones a retirement while no witness has answered since a loss.
 const unreadCopyDelay = time.Hour
 
@@ -40,10 +43,17 @@ func (s *Service) putCopy(tx *store.Tx, current *state, next phase) error {
 	}
 	holder, _, err := s.options.Accounts.Get(tx, current.owner)
 	current.revision = max(current.revision+1, uint64(s.wallClock.Now().UnixMicro()))
-	row := store.NewEncoder(copyVersion).PutUint(uint64(next)).PutUint(uint64(current.version)).PutBool(current.stripsIDs).
+	version := byte(copyVersion)
+	if current.isOverride {
+		version = overrideCopyVersion
+	}
+	row := store.NewEncoder(version).PutUint(uint64(next)).PutUint(uint64(current.version)).PutBool(current.stripsIDs).
 		PutUint(current.revision).PutBool(current.isOverride).PutBytes(holder.EncodeCopy()).PutUint(uint64(len(current.targets)))
 	for _, entry := range current.targets {
 		row.PutString(entry.address.String())
+	}
+	if current.isOverride {
+		row.PutUint(uint64(current.ownerPhase))
 	}
 	return errors.Join(err, s.copies.Put(tx, witness.FormatName(stateCopyKind, current.owner), row.Bytes()))
 }
@@ -61,11 +71,16 @@ func (s *Service) applyRestriction(tx *store.Tx, owner address.Address, value []
 
 // applyCopy replaces the state of owner if value has a greater version, or an equal one and a greater revision.
 func (s *Service) applyCopy(tx *store.Tx, owner address.Address, value []byte) (isApplied bool, _ error) {
-	row := store.NewDecoder(value, copyVersion)
+	version := store.SelectVersion(value, copyVersion, overrideCopyVersion)
+	row := store.NewDecoder(value, version)
 	next := assertion{phase: phase(row.ReadUint()), DrainRequest: api.DrainRequest{Version: uint32(row.ReadUint()), StripsIDs: row.ReadBool()}}
 	revision, isOverride, accountCopy := row.ReadUint(), row.ReadBool(), row.ReadBytes()
 	for range row.ReadCount() {
 		next.ForwardTo = append(next.ForwardTo, address.Address(row.ReadString()))
+	}
+	ownerPhase := phaseActive
+	if version == overrideCopyVersion {
+		ownerPhase = phase(row.ReadUint())
 	}
 	if isMinimal, err := account.IsMinimal(tx); err != nil || isMinimal || row.Finish() != nil {
 		return false, err
@@ -95,7 +110,7 @@ func (s *Service) applyCopy(tx *store.Tx, owner address.Address, value []byte) (
 		return false, err
 	}
 	if current.isActive() {
-		current.isOverride = isOverride
+		current.isOverride, current.ownerPhase = isOverride, ownerPhase
 		s.scheduleBacklog(tx, current)
 	}
 	return true, s.saveState(tx, current)

@@ -23,7 +23,8 @@
 //     reported as refused, or skipped if it is a slice.
 //   - A target that is added later gets all stored mail too: after two such changes, at most
 //     once in 5 minutes. If an earlier target stays, that omits the updates that every linked
-//     device has.
+//     device has. An override omits what an earlier target has confirmed (override_replay.go).
+//   - An override retires no address that is in use, and its end undoes no removal (override.go).
 //   - At most 1,024 messages or 64 MiB are queued per target. The rest waits in the mailbox,
 //     and delays no other target. Each copy beyond the first counts against
 //     limits.recipients_per_hour.

@@ -55,6 +55,8 @@ type Options struct {
 	Duration time.Duration
 	// GetClosingDate returns the date of an announced shutdown, or zero.
 	GetClosingDate func(store.Reader) (time.Time, error)
+	// GetClosingExpiry, unless nil, is GetClosingDate on the expiry clock.
+	GetClosingExpiry func(store.Reader) (time.Time, error)
 	// AdmitRecipients, unless nil, limits the rate of the copies that a drain makes
 	// beyond the first of each message. Those over the limit wait.
 	AdmitRecipients func(owner address.Address, recipientCount int) error
@@ -185,7 +187,9 @@ func (s *Service) describeState(reader store.Reader, current *state) (api.DrainS
 	closingDate, err := s.options.GetClosingDate(reader)
 	status := api.DrainStatus{ForwardTo: []address.Address{}, HasBacklog: current.hasBacklog(), ClosingDate: closingDate}
 	if current.isActive() {
-		status.EndsIn = api.Duration(max(s.getEnd(current).Sub(s.options.Clock.Now()), 0))
+		earliestEnd, useErr := s.computeEndOfUse(reader, current)
+		err = errors.Join(err, useErr)
+		status.EndsIn = api.Duration(max(getLatest(s.getEnd(current), earliestEnd).Sub(s.options.Clock.Now()), 0))
 	}
 	for _, entry := range current.targets {
 		status.ForwardTo, status.PendingCount = append(status.ForwardTo, entry.address), status.PendingCount+int(entry.pendingCount)
@@ -226,7 +230,8 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 		if !current.isActive() {
 			return nil
 		}
-		if err := s.forwardBacklog(tx, current, prefetched); err != nil {
+		s.replaySkippedMail(tx, current)
+		if err := errors.Join(s.extendWhileInUse(tx, current), s.forwardBacklog(tx, current, prefetched)); err != nil {
 			return err
 		}
 		now := s.options.Clock.Now()
@@ -251,8 +256,12 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 			current.forwardedUID = 0
 		}
 		tx.OnCommit(func() { crashpoint.Reach("relay.drain.after-retirement") })
-		return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner), s.putCopy(tx, current, phaseRetired))
+		return s.retireAddress(tx, current)
 	})
+}
+
+func (s *Service) retireAddress(tx *store.Tx, current *state) error {
+	return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner), s.putCopy(tx, current, phaseRetired))
 }
 
 func (s *Service) isDown(entry target) bool {

@@ -1,6 +1,8 @@
 package drain
 
 import (
+	"time"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/store"
@@ -21,7 +23,7 @@ func (s *Service) FollowMoveLink(tx *store.Tx, owner, newAddress address.Address
 		if isMinimal {
 			return nil // The row of a retired address marks a move.
 		}
-		return s.applyOverride(tx, current, forwardTo)
+		return s.applyOverride(tx, current, forwardTo, time.Time{})
 	})
 }
 

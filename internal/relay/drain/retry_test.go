@@ -46,6 +46,8 @@ type scriptedDrain struct {
 	forwards      []*queuedForward
 	limitedTarget address.Address
 	laggingDomain string
+	deadDomain    string
+	closesAt      time.Time
 	lostSequence  uint64
 }
 
@@ -55,6 +57,10 @@ func runScriptedDrain(t *testing.T, test func(*scriptedDrain)) {
 		d.drains = drain.New(drain.Options{
 			Store: d.Store, Accounts: d.Accounts, Mailboxes: d.Mailboxes, Queue: d, Clock: d.Clock, Logger: slog.New(slog.DiscardHandler), Duration: 30 * day,
 			GetClosingDate: func(store.Reader) (time.Time, error) { return time.Now(), nil },
+			GetClosingExpiry: func(store.Reader) (closesAt time.Time, _ error) {
+				d.runLocked(func() { closesAt = d.closesAt })
+				return closesAt, nil
+			},
 		})
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
@@ -74,7 +80,11 @@ func (d *scriptedDrain) HandleResults(kind queue.Kind, handler queue.ResultHandl
 }
 
 func (d *scriptedDrain) GetDestination(domain string) (state queue.Destination) {
-	d.runLocked(func() { state = queue.Destination{IsConnected: true, HasBacklog: domain == d.laggingDomain} })
+	d.runLocked(func() {
+		if state = (queue.Destination{IsConnected: true, HasBacklog: domain == d.laggingDomain}); domain == d.deadDomain {
+			state = queue.Destination{DownSince: time.Now().Add(-time.Minute), DownFor: time.Minute}
+		}
+	})
 	return state
 }
 

@@ -26,8 +26,8 @@ const (
 )
 
 // A row of version 2 ends after the cursors of the targets, one of version 3 before their retry
-// states, and one of version 4 before stripsIDs.
-const rowVersion, retryRowVersion, untrackedRowVersion = 5, 4, 2
+// states, one of version 4 before stripsIDs, and one of version 5 before ownerPhase.
+const rowVersion, revisionRowVersion, retryRowVersion, untrackedRowVersion = 6, 5, 4, 2
 
 // scanPageSize rows are read in one view.
 const scanPageSize = 16 << 10
@@ -56,6 +56,12 @@ type state struct {
 	forwardedUID uint32
 	// isOverride is true while the targets were set for an app that knows no drains.
 	isOverride bool
+	// ownerPhase is, while isOverride, the phase in which the owner has left the address.
+	ownerPhase phase
+	// deliveredUID is the UID through which an earlier override has brought the mail to the app.
+	deliveredUID uint32
+	// reliesUntil is the time until which the reliedDomains of the targets are checked.
+	reliesUntil time.Time
 	// stripsIDs is api.DrainRequest.StripsIDs.
 	stripsIDs bool
 	// revision orders the changes within one version. It is the wall clock's time of the last, in
@@ -77,6 +83,8 @@ type target struct {
 	generation              uint32
 	// isReplay is true if another path may have brought it the backlog already.
 	isReplay bool
+	// reliedDomains are the relays that have the mail which its backlog has skipped; see skipDeliveredMail.
+	reliedDomains []string
 	// The tracked forwards whose final result is outstanding.
 	pendingCount uint32
 	pendingBytes int64
@@ -279,11 +287,19 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 			result.targets[index].retryState = decodeRetryState(row)
 		}
 	}
-	if version == rowVersion {
+	if version >= revisionRowVersion {
 		result.stripsIDs, result.revision = row.ReadBool(), row.ReadUint()
 		for index := range result.targets {
 			for range row.ReadCount() {
 				result.targets[index].sentQuarantinedUIDs = append(result.targets[index].sentQuarantinedUIDs, uint32(row.ReadUint()))
+			}
+		}
+	}
+	if version == rowVersion {
+		result.ownerPhase, result.deliveredUID, result.reliesUntil = phase(row.ReadUint()), uint32(row.ReadUint()), row.ReadTime()
+		for index := range result.targets {
+			for range row.ReadCount() {
+				result.targets[index].reliedDomains = append(result.targets[index].reliedDomains, row.ReadString())
 			}
 		}
 	}
@@ -321,6 +337,13 @@ func writeState(tx *store.Tx, current *state) error {
 		row.PutUint(uint64(len(entry.sentQuarantinedUIDs)))
 		for _, uid := range entry.sentQuarantinedUIDs {
 			row.PutUint(uint64(uid))
+		}
+	}
+	row.PutUint(uint64(current.ownerPhase)).PutUint(uint64(current.deliveredUID)).PutTime(current.reliesUntil)
+	for _, entry := range current.targets {
+		row.PutUint(uint64(len(entry.reliedDomains)))
+		for _, domain := range entry.reliedDomains {
+			row.PutString(domain)
 		}
 	}
 	tx.Set(buildKey(current.owner), row.Bytes())

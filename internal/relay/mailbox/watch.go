@@ -29,6 +29,9 @@ func (s *Service) Watch(owner address.Address, notify func(Change)) (stop func()
 	}
 }
 
+// IsConnected reports whether a client has the mailbox of owner selected.
+func (s *Service) IsConnected(owner address.Address) bool { return s.watchers.contains(owner) }
+
 type watcherSet struct {
 	mutex     sync.Mutex
 	callbacks map[address.Address][]*func(Change)

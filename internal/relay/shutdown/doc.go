@@ -22,6 +22,9 @@
 //     here, with a secret Message-ID that is bound to the key. The app returns that in the read
 //     receipt, or in any reply if receipts are off.
 //
+// Notices go to a channel, which the confirmation and each notice create on every device. That
+// makes each of them send the postmaster its relay lists (subscriber.go, encryptText).
+//
 // Each further address of the user on this relay needs its own proof. A receipt without the
 // user's key counts if it is signed by the key of the address's latest challenge, or by a
 // subscriber's. An account with linked Vostok devices is left to those. The postmaster answers
@@ -30,8 +33,8 @@
 // # The end of a shutdown
 //
 // Chat counts as waiting until every linked device has acknowledged it. Without linked devices,
-// it waits until an app has flagged it as seen or deleted, or has downloaded it whole and then
-// sent a command other than FETCH.
+// it waits until an app has flagged it as seen or deleted, or Delta Chat has downloaded it whole
+// and then sent a command other than FETCH.
 //
 // Only the relay's running time counts towards the automatic change to a minimal relay, so that
 // a wrong clock cannot end a relay early. The minimal relay has the configuration, the keys,
@@ -41,8 +44,6 @@
 // change, since the minimal relay has that chat, unless they are for a subscriber or a user of
 // a move link, whose app no longer fetches there.
 //
-// Delta Chat shows the text of a refused message, but that of a refused login only under
-// Connectivity. For a user who has not moved, a minimal relay therefore fails the first 3
-// submissions of a day with the move link. It then fails the login, after which the app keeps
-// the message or sends it through another of its relays.
+// A minimal relay refuses the login of a submission. Delta Chat then keeps the message, or sends
+// it through another of its relays. It shows the failure under Connectivity, beside the move link.
 package shutdown

@@ -24,6 +24,15 @@ func loadExpiryDate(reader store.Reader, date time.Time) (time.Time, error) {
 	return time.Time{}, row.Finish()
 }
 
+// GetClosingExpiry returns the date of the notice on the expiry clock, or zero if there is none.
+func GetClosingExpiry(reader store.Reader) (time.Time, error) {
+	date, err := GetClosingDate(reader)
+	if date.IsZero() {
+		return date, err
+	}
+	return loadExpiryDate(reader, date)
+}
+
 // saveExpiryDate keeps the first reading of date.
 func (s *Service) saveExpiryDate(tx *store.Tx, date time.Time) error {
 	reading, err := loadExpiryDate(tx, date)

@@ -35,6 +35,7 @@ const (
 	tableCandidateFingerprints // fingerprint, local part -> nothing
 	tableNotified              // local part -> AnnouncedAt of the notice that the user has seen
 	tableOtherAddresses        // local part -> nothing
+	tablePostponedLists        // local part -> nothing
 )
 
 // A transaction of a mailing ends at either limit. Each subscriber costs a
@@ -51,7 +52,7 @@ type Queue interface {
 
 // Drains is the part of the drain service that the service uses.
 type Drains interface {
-	FollowRelayList(tx *store.Tx, owner address.Address, addresses []address.Address) error
+	FollowRelayList(tx *store.Tx, owner address.Address, addresses []address.Address, changedAt time.Time) error
 }
 
 // Options are the dependencies of a Service. All are required.
@@ -83,7 +84,7 @@ func New(options Options) *Service {
 	s.answers = ratelimit.New[address.Address](options.Clock, maxAnswersPerDay, 24*time.Hour)
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, func(tx *store.Tx, owner []byte) error {
 		if len(owner) > 0 {
-			return s.mailLateNotice(tx, address.Address(owner))
+			return errors.Join(s.mailLateNotice(tx, address.Address(owner)), s.followPostponedList(tx, address.Address(owner)))
 		}
 		return s.mailNextPage(tx)
 	})
@@ -92,11 +93,13 @@ func New(options Options) *Service {
 		if holder, _, _ := options.Accounts.Get(tx, owner); holder.State == account.Deleted { // The caller has just read the row.
 			subscribers.removeCertificate(tx, owner)
 			candidates.removeCertificate(tx, owner)
-			for _, table := range []store.Table{tableUnnotified, tableNotified, tableOtherAddresses} {
+			for _, table := range []store.Table{tableUnnotified, tableNotified, tableOtherAddresses, tablePostponedLists} {
 				tx.Delete(buildOwnerKey(table, owner))
 			}
 		} else if holder.IsReceiving() {
 			s.scheduleLateNotice(tx, owner)
+		} else if holder.Restriction == account.Banned { // That has ended the forwarding.
+			postponeList(tx, owner)
 		}
 	})
 	options.Mailboxes.OpenServiceMailbox(s.getSender(), func(mailbox.Change) {

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/notice"
 	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
@@ -127,11 +129,14 @@ func (s *Service) listLocalAddresses(certificate *cert.Certificate) []address.Ad
 
 // confirmSubscription does nothing unless owner is a subscriber.
 func (s *Service) confirmSubscription(tx *store.Tx, owner address.Address) error {
-	state, err := Load(tx)
-	if err == nil {
-		_, err = s.mailSubscriber(tx, owner, notice.FormatConfirmation(owner, state.Notice))
+	state, stateErr := Load(tx)
+	confirmation, err := s.encryptText(tx, owner, notice.FormatConfirmation(owner, state.Notice), false)
+	if err := errors.Join(stateErr, err); err != nil || confirmation == nil {
+		return err
 	}
-	return err
+	// The channel comes first, so that it exists on each device that has the confirmation.
+	_, err = s.mailSubscriber(tx, owner, notice.FormatChannelIntroduction(owner.Domain()))
+	return errors.Join(err, s.enqueueMail(tx, confirmation, owner))
 }
 
 // challengeAddress puts a message for the key of certificate only in the mailbox of owner.
@@ -183,7 +188,7 @@ func (s *Service) addSubscriber(tx *store.Tx, owner address.Address, certificate
 		return false, err
 	}
 	if listed := certificate.RelayList().Addresses; len(listed) > 0 && !slices.Contains(listed, owner) {
-		return true, s.options.Drains.FollowRelayList(tx, owner, listed)
+		return true, s.followList(tx, owner, certificate)
 	}
 	return true, nil
 }
@@ -216,15 +221,55 @@ func (s *Service) applyCertificate(tx *store.Tx, owner address.Address, certific
 	if err := s.saveSubscriber(tx, owner, merged); err != nil {
 		return err
 	}
-	if list := merged.RelayList(); list.Version > stored.RelayList().Version && len(list.Addresses) > 0 && !merged.HasRevocation() {
-		return s.options.Drains.FollowRelayList(tx, owner, list.Addresses)
+	if merged.RelayList().Version > stored.RelayList().Version {
+		return s.followList(tx, owner, merged)
 	}
 	return nil
 }
 
-// EncryptForSubscriber returns text as a chat message, or nil if owner has not
+// followList passes the relay list of a subscriber to its drain. The app sends a list only
+// once, so that of a restricted account waits for the end of the restriction.
+func (s *Service) followList(tx *store.Tx, owner address.Address, certificate *cert.Certificate) error {
+	list := certificate.RelayList()
+	holder, _, err := s.options.Accounts.Get(tx, owner)
+	if err != nil || len(list.Addresses) == 0 || certificate.HasRevocation() {
+		return err
+	} else if holder.Restriction != account.Unrestricted {
+		postponeList(tx, owner)
+		return nil
+	}
+	changedAt := time.Unix(min(int64(list.Version), s.options.Clock.Now().Unix()), 0)
+	return s.options.Drains.FollowRelayList(tx, owner, list.Addresses, changedAt)
+}
+
+func postponeList(tx *store.Tx, owner address.Address) {
+	tx.Set(buildOwnerKey(tablePostponedLists, owner), nil)
+}
+
+// followPostponedList follows each change of the restriction of owner.
+func (s *Service) followPostponedList(tx *store.Tx, owner address.Address) error {
+	if _, isPostponed, err := tx.Get(buildOwnerKey(tablePostponedLists, owner)); !isPostponed {
+		return err
+	}
+	tx.Delete(buildOwnerKey(tablePostponedLists, owner))
+	certificate, err := subscribers.loadCertificate(tx, owner)
+	if err != nil || certificate == nil {
+		return nil //nolint:nilerr // One unusable subscriber must not stop the postmaster.
+	}
+	return s.followList(tx, owner, certificate)
+}
+
+// EncryptForSubscriber returns text as a message in the postmaster's channel, or nil if owner has not
 // subscribed or their key is no longer usable.
 func (s *Service) EncryptForSubscriber(reader store.Reader, owner address.Address, text string) ([]byte, error) {
+	return s.encryptText(reader, owner, text, true)
+}
+
+// encryptText is EncryptForSubscriber, for the direct chat unless isInChannel.
+//
+// Delta Chat sends a new relay list only to the members of accepted chats. The direct chat is accepted only on the
+// device that has subscribed, and only until it is deleted. Any message of a channel creates that as an accepted chat.
+func (s *Service) encryptText(reader store.Reader, owner address.Address, text string, isInChannel bool) ([]byte, error) {
 	certificate, err := subscribers.loadCertificate(reader, owner)
 	if err != nil || certificate == nil {
 		return nil, nil //nolint:nilerr // They still get the cleartext mail.
@@ -233,7 +278,13 @@ func (s *Service) EncryptForSubscriber(reader store.Reader, owner address.Addres
 	if err != nil {
 		return nil, err
 	}
-	raw, _ := key.encrypt(certificate, s.buildMessage(owner, text)) // An expired key must not stop the mailing.
+	message := s.buildMessage(owner, text)
+	if isInChannel {
+		// The ID is secret, since a channel belongs to whoever first uses its ID.
+		channelID := key.identity.DeriveSecret("notice channel " + certificate.Fingerprint().String())
+		message.Headers = map[string]string{"Chat-List-ID": "<" + hex.EncodeToString(channelID[:challengeBytes]) + ">", "Chat-Group-Name": "Notices of " + owner.Domain()}
+	}
+	raw, _ := key.encrypt(certificate, message) // An expired key must not stop the mailing.
 	return raw, nil
 }
 

@@ -1,0 +1,34 @@
+# What a drain may assume about Delta Chat
+
+Delta Chat knows no drains. A move link, a subscriber's relay list and `relay forward` start an *override* for it, and each assumed more than the relay knew.
+
+## Getting the relay list from every device
+
+Core 2.62 sends a new list only to members of accepted chats. The postmaster's direct chat is accepted only on the device that has scanned the code.
+
+| Option | Result |
+|---|---|
+| Give subscribers the move link, and stop promising a drain | The link is given too. Alone, it starts nothing for a user who adds another relay by hand. |
+| Require a reply, whose copy accepts the chat on the other devices | Not built. It adds a step, and deleting the chat still ends the drain. |
+| A group | Not built. By the source, it is a request unless the direct chat is accepted. |
+| A channel | Chosen. The core creates the chat of any encrypted message with `Chat-List-ID` as accepted, and its owner gets the lists. Each notice creates it again. |
+
+## When the address is retired
+
+The drain ended 30 days after its start, also if the app still used the address. It now ends 30 days after the last login or open connection, but use does not extend it beyond a closing date:
+the notice tells users to keep the relay until then, and the relay could never be switched off. Ending the forward and keeping the address was rejected, because the user may remove it the next day.
+An address in use keeps draining, so its mail expires only when the mailbox is full.
+
+## What a new target gets
+
+The app forgets a deleted handshake at its next daily housekeeping, and any other deleted message once that is two days old. A replay then counts as new.
+
+| Change | The new target gets |
+|---|---|
+| An earlier target stays | What that has not confirmed |
+| A relay list replaces the target | The same, and the mail of the day before the list was signed. The app stops fetching before the list arrives. |
+| An operator or a move link replaces it | Everything, since the earlier target may have been wrong |
+| The earlier target's relay is down for a minute within 15 minutes of the change | Everything. The queue needs up to 5 minutes to notice an outage, and a repeat is better than a loss. |
+
+So a join request of the last day can still be repeated when one list replaces the only target. A shorter period would lose mail if the device's clock is ahead and its update is late.
+A relay that works for other relays but is blocked for the user counts as having delivered its mail; `relay forward` to a further address sends that again.
