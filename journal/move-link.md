@@ -20,6 +20,7 @@ The old relay cannot send that user a chat message, and does not learn the new a
 - It appends a colon to the name of a quota root, which broke a link at the end of the line. Words now follow the link.
 - We expected a refused login to show on the message. The message stays pending, and only the log and the connectivity view have the text. A refused `MAIL` fails it with the text.
   Refusing every message would fail those that the app could send through its next relay, and refusing one may only hit a read receipt. So a minimal relay refuses three a day, and then the login.
+  That [discarded hidden messages](bugs/minimal-relay-discards-hidden-messages.md), so it now always refuses the login.
   Our first version closed the connection with that refusal. In 3 of 20 runs the app then failed to write its pipelined commands, and never read the reply.
 - It keeps a quota for a minute, so the link appears that much after the notice.
 
@@ -39,6 +40,8 @@ It can tell from the next command: only a new device then asks for UIDs from `UI
 | Report a lower `UIDNEXT` | Not built. It is a false answer, and the relay does not know which session should get it. |
 | Answer that one `FETCH` with all messages, which IMAP allows | 1 of 3 runs in one series still lost the chat. The removal makes the app reconnect in the middle of its download, after it has stored `UIDNEXT`. |
 | Do that once in each Delta Chat session of the account, for a day | Chosen: 100 of 100 runs of `TestOfflineDeltaChatDeviceCatchesUpAfterAMove` |
+
+The day has since been replaced by [the device's cursor](delta-chat-catch-up.md).
 
 **Cost.** For that day, each connection of the account's apps downloads all headers once. The day is kept in memory, so a device still misses mail if its download is
 interrupted, and it then stays offline for a day or the relay restarts.

@@ -69,7 +69,7 @@ func (n closingNetwork) getFullStatus() relay.Status {
 	return status
 }
 
-// fetchAndLogOut downloads a section of each message of owner, and sets no flag.
+// fetchAndLogOut downloads a section of each message of owner as Delta Chat, and sets no flag.
 func (n closingNetwork) fetchAndLogOut(specifier imap.PartSpecifier) {
 	n.fetchSection(imap.FetchItemBodySection{Peek: true, Specifier: specifier})
 }
@@ -80,6 +80,8 @@ func (n closingNetwork) fetchSection(section imap.FetchItemBodySection) {
 	defer connection.Close()
 	session := imapclient.New(connection, nil)
 	require.NoError(n.t, session.Login(n.owner.Address.String(), n.owner.Password).Wait())
+	_, err = session.ID(&imap.IDData{Name: "Delta Chat"}).Wait()
+	require.NoError(n.t, err)
 	_, err = session.Select("INBOX", nil).Wait()
 	require.NoError(n.t, err)
 	sections := []*imap.FetchItemBodySection{&section}

@@ -6,17 +6,23 @@
 
 **Fix.** A `FETCH` confirms nothing, nor does a truncated command line. Looking into the socket before the response is sent was rejected: a pipelined command can still be in the network, or in the tunnel from another node.
 
-**What remains.** IMAP has no acknowledgement. A client that sends another kind of command in a later TLS record, without having read the response, still confirms it.
-
 **Test.** `TestFurtherFetchConfirmsNoDownload`.
 
 **Cost.** A session lists up to 16,384 UIDs (64 KiB) instead of 2,048.
 
-**Why the rest stays open.** `TestKnownIssueCommandPipelinedBehindAFetchConfirmsIt` sends `FETCH` and `LOGOUT` without reading the message. `TestOnlyADownloadCountsAsAFetch` sends the same two commands, has read it,
-and requires the opposite result. The kernel acknowledges the bytes in both, so no rule passes both. Counting only `\Seen` and `\Deleted` would keep every unread message from "safe to stop" for ever.
+## Any other command confirmed it too
 
-Counting only a command that arrives after the response was written does not help: the test's `LOGOUT` does. In a mailbox without linked devices the same guess also adds the
-message's delivery ID to the fetched index. The message stays in the mailbox, so it is lost only if the relay then loses it too.
+A client that sent `LOGOUT` in a later TLS record, without having read the response, still confirmed it. The message's delivery ID then joined the fetched index, so its sender would not have repeated it after a loss.
+We first left this open: a client that has read the response sends the same bytes, and the kernel acknowledges them in both cases. Counting only a command that arrives after the response was written does not help either.
+
+**Fix.** The guess is right only for a client that never pipelines, and Delta Chat names itself in `ID`. For any other client without linked devices, only a `STORE` of `\Seen` or `\Deleted` adds the ID,
+also if the `FETCH` has set `\Seen` before. Requiring flags of Delta Chat too would keep every unread message from "safe to stop", and make senders repeat mail that the app has deleted.
+
+**Tests.** `TestCommandPipelinedBehindAFetchConfirmsNoDownload`, `TestDownloadIsConfirmedByAFlagOrByTheNextCommandOfDeltaChat`.
+
+**Cost.** Mail that another IMAP client has only peeked at counts as unfetched, and its sender repeats it after a move or a loss.
+
+**What remains.** The `\Seen` that `FETCH BODY[]` sets before its response adds no ID, but still counts for the operator's status, as IMAP defines that flag.
 
 ## `relay minimize` no longer relies on the guess
 

@@ -1,33 +1,86 @@
 package imapd_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/vostok/internal/relay/mailbox"
 )
 
-func TestOnlyANewDeltaChatDeviceStartsACatchUp(t *testing.T) {
-	const deltaChatID, otherID, selectCommand = `ID ("name" "Delta Chat")`, `ID ("name" "mbsync")`, "SELECT INBOX"
-	s := startServer(t, 2)
-	expectCount := func(description string, c *testConnection, set string, expectedCount int) {
-		t.Helper()
-		if reply := c.runCommand("UID FETCH " + set + " (RFC822.SIZE)"); strings.Count(reply, "RFC822.SIZE") != expectedCount {
-			t.Errorf("%s: the response is %q, expected %d messages", description, reply, expectedCount)
-		}
-	}
-	expectCount("another client", s.connect(loginCommand, otherID, selectCommand), "3:502", 0)
-	expectCount("a device that is behind", s.connect(loginCommand, deltaChatID, selectCommand), "2:501", 1)
-	expectCount("a device that is current", s.connect(loginCommand, deltaChatID, selectCommand, "NOOP"), "3:502", 0)
-	expectCount("a new device", s.connect(loginCommand, deltaChatID, selectCommand), "3:502", 2)
-	expectCount("another client during the catch-up", s.connect(loginCommand, otherID, selectCommand), "3:502", 0)
+const (
+	deltaChatID, otherID        = `ID ("name" "Delta Chat")`, `ID ("name" "mbsync")`
+	quotaCommand, selectCommand = "GETQUOTAROOT INBOX", "SELECT INBOX"
+	idleCommand                 = "IDLE\r\nDONE"
+)
 
-	reconnected := s.connect(loginCommand, deltaChatID, selectCommand)
-	expectCount("a download", reconnected, "2", 1)
-	if reply := reconnected.runCommand("IDLE\r\nDONE"); !strings.Contains(reply, "* 2 EXISTS") {
-		t.Errorf("the response to IDLE is %q, expected an EXISTS", reply)
+// searchFrom sends Delta Chat's search for new mail, and returns the number of messages in the response.
+func (c *testConnection) searchFrom(cursor uint32) int {
+	return strings.Count(c.runCommand(fmt.Sprintf("UID FETCH %d:%d (RFC822.SIZE)", cursor, cursor+499)), "RFC822.SIZE")
+}
+
+func (s *testServer) connectDeltaChat(commands ...string) *testConnection {
+	return s.connect(append([]string{loginCommand, deltaChatID}, commands...)...)
+}
+
+func TestOnlyANewDeltaChatDeviceStartsACatchUp(t *testing.T) {
+	s := startServer(t, 2)
+	require.Equal(t, 0, s.connect(loginCommand, otherID, quotaCommand, selectCommand).searchFrom(3), "another client")
+	require.Equal(t, 1, s.connectDeltaChat(selectCommand).searchFrom(2), "a device that is behind")
+	s.connectDeltaChat(selectCommand) // A background fetch without new mail.
+	current := s.connectDeltaChat(quotaCommand, selectCommand)
+	require.NotContains(t, current.runCommand(idleCommand), "EXISTS", "a device that is current")
+	require.Equal(t, 0, current.searchFrom(3), "a device that is current")
+
+	added := s.connectDeltaChat(selectCommand)
+	require.Equal(t, 2, added.searchFrom(3), "a new device")
+	require.Equal(t, 0, s.connect(loginCommand, otherID, selectCommand).searchFrom(3), "another client during the catch-up")
+	require.Equal(t, 1, strings.Count(added.runCommand("UID FETCH 2 BODY.PEEK[]"), "BODY[]"), "a download")
+	require.NotContains(t, added.runCommand(idleCommand), "EXISTS", "a device that has caught up")
+	require.NotContains(t, s.connectDeltaChat(selectCommand).runCommand(idleCommand), "EXISTS", "its next session")
+}
+
+func TestCatchUpOutlastsALostConnectionAndAPowerLoss(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"after SELECT":     {quotaCommand, selectCommand},
+		"after the search": {selectCommand, "UID FETCH 3:502 (RFC822.SIZE)"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startServer(t, 2)
+			s.connectDeltaChat(commands...) // The relay does not notice that this connection is lost.
+			s.SimulatePowerLoss()
+			s = serveFixture(t, s.Fixture)
+
+			reconnected := s.connectDeltaChat(quotaCommand, selectCommand)
+			require.Contains(t, reconnected.runCommand(idleCommand), "* 2 EXISTS")
+			require.NotContains(t, reconnected.runCommand(idleCommand), "EXISTS")
+			require.Equal(t, 2, reconnected.searchFrom(3))
+
+			for number := 3; number <= 504; number++ {
+				s.deliverMessage(number)
+			}
+			require.Equal(t, 504, s.connectDeltaChat(selectCommand).searchFrom(3), "more new mail than one search covers")
+			require.Equal(t, 1, s.connectDeltaChat(selectCommand).searchFrom(504), "a device that has passed its start")
+		})
 	}
-	if reply := reconnected.runCommand("IDLE\r\nDONE"); strings.Contains(reply, "EXISTS") {
-		t.Errorf("the response to the second IDLE is %q, expected no EXISTS", reply)
+}
+
+func TestDeltaChatThatHasReadAnotherCopyOfTheRelayCatchesUp(t *testing.T) {
+	s := startServer(t, 2)
+	var otherUID uint32
+	for range 2 {
+		otherUID = s.GetStatus(alice).NextUID
+		s.Update(mailbox.BeginIncarnation)
+		s.SimulatePowerLoss()
+		s = serveFixture(t, s.Fixture)
 	}
-	expectCount("the first search of a later session", reconnected, "3:502", 2)
-	expectCount("its second search", reconnected, "3:502", 0)
+	nextUID := s.GetStatus(alice).NextUID
+	s.deliverMessage(3)
+	require.Equal(t, 3, s.connectDeltaChat(selectCommand).searchFrom(otherUID+1), "a cursor from another restore")
+	require.Equal(t, 1, s.connectDeltaChat(selectCommand).searchFrom(nextUID), "a cursor from this restore")
+	stepping := s.connectDeltaChat(selectCommand)
+	require.Equal(t, 0, stepping.searchFrom(40), "a cursor from the lost commits")
+	require.Equal(t, 0, stepping.searchFrom(otherUID), "a later step through the skipped range")
 }

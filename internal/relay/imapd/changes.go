@@ -124,7 +124,7 @@ func (s *session) runIdle(c *command) error {
 	s.idleTag, c.isPending = c.tag, true
 	s.updateListening()
 	s.conn.Print("+ idling\r\n")
-	s.promptCatchUp()
+	s.finishCatchUp()
 	return nil
 }
 

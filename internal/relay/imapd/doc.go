@@ -13,9 +13,11 @@
 //   - A FETCH that fails ends the session with BYE. Whenever the server ends a session that has
 //     a selected mailbox, an unfinished line follows, because after a NO or a clean end, Delta
 //     Chat would skip the missing messages.
-//   - If Delta Chat follows a SELECT with a UID FETCH from UIDNEXT on, that device is new to the
-//     mailbox, and would skip its mail. For a day, the first search for new mail in each Delta Chat
-//     session of the account then returns all messages.
+//   - A Delta Chat device that is new to the mailbox, or has read another copy of a restored
+//     relay, would skip stored mail. Its search for new mail returns all messages, except those
+//     that a drain has delivered (catch_up.go).
+//   - Without linked devices, a download counts as fetched once the client sets \Seen or \Deleted.
+//     For Delta Chat, which pipelines nothing, any later command other than FETCH is enough.
 //   - EXPUNGE and CLOSE keep a message that a linked device lacks.
 //   - IDLE reports chat at once. Repeated updates wake a device after 2 s, 8 s and then every
 //     32 s, until two minutes pass without any. Chat and commands bring waiting updates and

@@ -60,7 +60,10 @@ func (s *session) runFetch(c *command) error {
 		return err
 	}
 	if c.isUID {
-		set = s.widenForCatchUp(set)
+		var err error
+		if set, err = s.widenForCatchUp(set, items); err != nil {
+			return err
+		}
 	}
 	setsSeen := !s.selection.isReadOnly && slices.ContainsFunc(items, func(item fetchItem) bool { return item.setsSeen })
 	if setsSeen && !slices.Contains(items, fetchItem{name: "FLAGS"}) {
@@ -279,6 +282,14 @@ func (s *session) writeMessage(message entry, items []fetchItem) error {
 		s.recordDownload(message)
 	}
 	return s.conn.Err()
+}
+
+// confirmDownloads follows input which proves that the client has read all earlier responses.
+func (s *session) confirmDownloads() {
+	if len(s.sentUIDs) > 0 {
+		s.Mailboxes.RecordFetch(s.owner, s.sentUIDs)
+		s.sentUIDs = nil
+	}
 }
 
 // recordDownload follows the output of a whole message.

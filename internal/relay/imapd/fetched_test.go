@@ -7,35 +7,59 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"example.org/vostok/internal/relay/store"
 )
 
-// The server cannot tell a FETCH that follows a response from a pipelined one that
-// the network has delayed.
-func TestFurtherFetchConfirmsNoDownload(t *testing.T) {
-	s := startServer(t, 3)
-	c := s.connect(loginCommand, "SELECT INBOX", "UID FETCH 1 BODY.PEEK[]", "UID FETCH 2 BODY.PEEK[]", "FETCH 3 FLAGS")
-	if err := c.conn.CloseWrite(); err != nil {
-		t.Fatal(err)
-	}
-	_, _ = io.Copy(io.Discard, c.reader) // It returns once the session has ended.
-	ctx, cancel := context.WithCancel(t.Context())
+// listFetched reports for each UID below lastUID whether its message counts as fetched. It records the fetch of lastUID.
+func (s *testServer) listFetched(lastUID uint32) (fetched []bool) {
+	ctx, cancel := context.WithCancel(s.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { _ = s.Mailboxes.Run(ctx) })
 	defer running.Wait()
 	defer cancel()
-	isUnfetched := func(uid uint32) (result bool) {
+	isFetched := func(uid uint32) (result bool) {
 		s.View(func(reader store.Reader) error {
 			message, _, err := s.Mailboxes.GetMessage(reader, alice, uid)
-			result = message.IsUnfetchedChat()
+			result = !message.IsUnfetchedChat()
 			return err
 		})
 		return result
 	}
-	for s.Mailboxes.RecordFetch(alice, []uint32{3}); isUnfetched(3); { // Fetches are recorded in order.
+	for s.Mailboxes.RecordFetch(alice, []uint32{lastUID}); !isFetched(lastUID); { // Fetches are recorded in order.
 		time.Sleep(time.Millisecond)
 	}
-	if !isUnfetched(1) || !isUnfetched(2) {
-		t.Error("a FETCH command has confirmed the response to an earlier one")
+	for uid := uint32(1); uid < lastUID; uid++ {
+		fetched = append(fetched, isFetched(uid))
 	}
+	return fetched
+}
+
+func TestCommandPipelinedBehindAFetchConfirmsNoDownload(t *testing.T) {
+	s := startServer(t, 2)
+	c := s.connect(loginCommand, "SELECT INBOX")
+	_, err := io.WriteString(c.conn, "a UID FETCH 1 BODY.PEEK[]\r\n")
+	require.NoError(t, err)
+	_, err = c.reader.Peek(1) // The server has read the first command alone.
+	require.NoError(t, err)
+	_, err = io.WriteString(c.conn, "b LOGOUT\r\n")
+	require.NoError(t, err)
+	_, _ = io.Copy(io.Discard, c.reader) // It returns once the session has ended.
+	require.Equal(t, []bool{false}, s.listFetched(2))
+}
+
+func TestDownloadIsConfirmedByAFlagOrByTheNextCommandOfDeltaChat(t *testing.T) {
+	s := startServer(t, 4)
+	s.connect(loginCommand, "SELECT INBOX", "UID FETCH 1:2 BODY.PEEK[]", `UID STORE 1 +FLAGS (\Seen)`, "NOOP")
+	s.connect(loginCommand, deltaChatID, "SELECT INBOX", "UID FETCH 3 BODY.PEEK[]", "NOOP")
+	require.Equal(t, []bool{true, false, true}, s.listFetched(4))
+}
+
+func TestFurtherFetchConfirmsNoDownload(t *testing.T) {
+	s := startServer(t, 3)
+	c := s.connect(loginCommand, deltaChatID, "SELECT INBOX", "UID FETCH 1 BODY.PEEK[]", "UID FETCH 2 BODY.PEEK[]", "FETCH 3 FLAGS")
+	require.NoError(t, c.conn.CloseWrite())
+	_, _ = io.Copy(io.Discard, c.reader) // It returns once the session has ended.
+	require.Equal(t, []bool{false, false}, s.listFetched(3))
 }

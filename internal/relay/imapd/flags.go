@@ -91,7 +91,11 @@ func (s *session) runStore(c *command) error {
 
 // updateFlags changes the flags in the store and in page. isImplicit means the \Seen of a FETCH.
 func (s *session) updateFlags(page []entry, cleared, added mailbox.Flags, isImplicit bool) error {
-	if !slices.ContainsFunc(page, func(message entry) bool { return message.Flags&^cleared|added != message.Flags }) {
+	// A STORE of \Seen confirms a download, also if the FETCH has set the flag.
+	isConfirmation := !isImplicit && added&mailbox.FlagSeen != 0 && !s.selection.hasDevices
+	if !slices.ContainsFunc(page, func(message entry) bool {
+		return message.Flags&^cleared|added != message.Flags || isConfirmation && message.NeedsFetchRecord()
+	}) {
 		return nil
 	}
 	if added&mailbox.FlagDeleted != 0 {

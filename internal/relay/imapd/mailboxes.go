@@ -127,6 +127,7 @@ func (s *session) runGetQuotaRoot(c *command) error {
 	if err := c.readInboxName(); err != nil {
 		return err
 	}
+	s.catchUp.hasRequestedQuota = true
 	var advice string
 	err := s.scan(false, func(reader store.Reader) (err error) {
 		if s.MoveLinks != nil {

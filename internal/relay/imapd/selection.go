@@ -94,7 +94,10 @@ func (s *session) runSelect(c *command, isReadOnly bool) error {
 	}
 	selected := s.selection
 	s.takeChanges()
-	if _, _, err := s.refreshSelection(true, status.MessageCount-selected.uids.length > maxScanRows); err != nil {
+	if _, _, err = s.refreshSelection(true, status.MessageCount-selected.uids.length > maxScanRows); err == nil {
+		err = s.prepareCatchUp()
+	}
+	if err != nil {
 		s.dropSelection()
 		return err
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
-	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -54,6 +53,8 @@ type Dependencies struct {
 	// RecordDownload is called after a whole message that the relay itself wrote has been sent to owner.
 	RecordDownload func(ctx context.Context, owner address.Address, receivedAt time.Time, hasDevices bool)
 	MoveLinks      MoveLinks
+	// GetDeliveredUID returns the UID through which a drain has brought the mail of owner to another of its addresses.
+	GetDeliveredUID func(reader store.Reader, owner address.Address) (uint32, error)
 	// ServeAPI answers the request of an account that has logged in.
 	ServeAPI func(request *http.Request, holder account.Account) (status int, body []byte)
 }
@@ -64,16 +65,15 @@ type Server struct {
 	*wire.Server
 	dependencies Dependencies
 	deletions    deletionLogs
-	// catchUpOwners has, as keys, the accounts that are within catchUpPeriod.
-	catchUpOwners sync.Map
 }
 
-// New returns a Server.
+// New returns a Server. Call it before the first transaction.
 func New(dependencies Dependencies) *Server {
 	dependencies.Logger = cmp.Or(dependencies.Logger, slog.New(slog.DiscardHandler))
 	dependencies.Clock = cmp.Or(dependencies.Clock, clock.System())
 	dependencies.MaxMessageBytes = cmp.Or(dependencies.MaxMessageBytes, defaultMaxMessageBytes)
 	server := &Server{dependencies: dependencies}
 	server.Server = wire.NewServer(dependencies.Logger, readBufferBytes, server.newSession)
+	dependencies.Accounts.OnStateChange(server.deleteStartUIDs)
 	return server
 }

@@ -71,8 +71,7 @@ type session struct {
 	isAwaitingSelection bool
 	// isDeltaChat is set if the client has given that name in ID, and followsSelection if the previous command gave UIDNEXT.
 	isDeltaChat, followsSelection bool
-	// hasCaughtUp is set once widenForCatchUp has selected all messages, and hasPromptedCatchUp by promptCatchUp.
-	hasCaughtUp, hasPromptedCatchUp bool
+	catchUp                       catchUp
 	// selection outlives CLOSE, so that the next SELECT only reads what has changed.
 	selection     *selection
 	changes       changeTracker
@@ -229,11 +228,9 @@ func (s *session) runCommand(isPipelined bool) {
 		c.expect(' ')
 		name = c.readKeyword()
 	}
-	// A client that goes on to other work has its downloads. A further FETCH shows nothing,
-	// whenever it arrives: it may have been sent before any response was read.
-	if !isPipelined && name != "FETCH" && c.err == nil && len(s.sentUIDs) > 0 {
-		s.Mailboxes.RecordFetch(s.owner, s.sentUIDs)
-		s.sentUIDs = nil
+	// Delta Chat reads each response before its next command. Any other client may have sent that first.
+	if s.isDeltaChat && !isPipelined && name != "FETCH" && c.err == nil {
+		s.confirmDownloads()
 	}
 	if !isPipelined && s.isAwaitingSelection {
 		s.confirmSelection()

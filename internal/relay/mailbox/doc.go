@@ -31,7 +31,7 @@
 // # Delivery IDs
 //
 // An ID joins the fetched index when the last linked device acknowledges its message. Without
-// linked devices, it joins when a client downloads the message, or sets \Seen or \Deleted with
+// linked devices, it joins when Delta Chat downloads it, or a client sets \Seen or \Deleted with
 // STORE. Deletion, expiry and eviction add nothing, and a message loses its ID before it is
 // served as a damage notice. The index keeps an ID for 3 years of the expiry clock, or until
 // it is the oldest of an index with 2 million IDs or a quarter of the update quota. An ID counts as fetched from the week after it joined,
