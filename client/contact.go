@@ -54,7 +54,7 @@ func (c *Client) Block(contact Fingerprint) error {
 	return c.device.Block(contact)
 }
 
-// BlockAfterRefresh is Block, but a device with siblings first fetches for up to 10 seconds, because
+// BlockAfterRefresh is Block, but a device with siblings first fetches the waiting mail, because
 // they apply the contact's mail that precedes the block. A relay's failure is no error.
 func (c *Client) BlockAfterRefresh(ctx context.Context, contact Fingerprint) error {
 	return c.device.BlockAfterRefresh(ctx, contact)

@@ -189,7 +189,7 @@ var declarations = map[string]declaration{
 		names:   []string{"contact"},
 	},
 	"Client.BlockAfterRefresh": {
-		comment: "BlockAfterRefresh is Block, but a device with siblings first fetches for up to 10 seconds, because they apply the contact's mail that precedes the block. A relay's failure is no error.",
+		comment: "BlockAfterRefresh is Block, but a device with siblings first fetches the waiting mail, because they apply the contact's mail that precedes the block. A relay's failure is no error.",
 		names:   []string{"ctx", "contact"},
 	},
 	"Client.Close": {

@@ -77,7 +77,7 @@ func (s *Session) executeLine(ctx context.Context, line string) error {
 		return nil
 	}
 	if !strings.HasPrefix(line, "/") || strings.HasPrefix(line, "//") {
-		return s.queueDraft(ctx, client.Draft{Text: strings.TrimPrefix(line, "/")})
+		return s.queueDraft(client.Draft{Text: strings.TrimPrefix(line, "/")})
 	}
 	command, argument, _ := strings.Cut(strings.TrimSpace(line), " ")
 	switch argument = strings.TrimSpace(argument); {
@@ -96,14 +96,14 @@ func (s *Session) executeLine(ctx context.Context, line string) error {
 		if err != nil {
 			return err
 		}
-		return s.queueDraft(ctx, client.Draft{File: file})
+		return s.queueDraft(client.Draft{File: file})
 	case command == "/move":
 		return s.startMove(ctx, strings.Fields(argument))
 	case command == "/search":
 		s.model.search, s.model.scrollOffset = argument, 0
 		return nil
 	case command == "/join" && argument != "":
-		s.startTask(ctx, func() (string, error) {
+		s.enqueueLine(func(ctx context.Context) (string, error) {
 			_, err := s.device.Join(ctx, argument)
 			return "The chat appears once the inviter has answered.", err
 		})
@@ -111,7 +111,7 @@ func (s *Session) executeLine(ctx context.Context, line string) error {
 	case command == "/timer" && argument != "":
 		duration, err := ParseTimer(argument)
 		if selected := s.model.selected; err == nil {
-			s.startTask(ctx, func() (string, error) {
+			s.enqueueLine(func(ctx context.Context) (string, error) {
 				return "", s.device.SetTimer(ctx, client.Chat{Contact: selected.contact, Group: selected.group}, duration)
 			})
 		}
@@ -119,7 +119,11 @@ func (s *Session) executeLine(ctx context.Context, line string) error {
 	case command == "/delete-contact":
 		return s.deleteContact(argument)
 	case slices.Contains([]string{"/save", "/edit", "/delete", "/react"}, command) && argument != "":
-		return s.executeMessageCommand(ctx, command, argument)
+		selected := s.model.selected
+		s.enqueueLine(func(ctx context.Context) (string, error) {
+			return s.executeMessageCommand(ctx, selected, command, argument)
+		})
+		return nil
 	}
 	for line := range strings.Lines(Help) {
 		if usage, _, _ := strings.Cut(strings.TrimSpace(line), "  "); strings.HasPrefix(usage, command+" ") {
@@ -138,36 +142,32 @@ func (s *Session) deleteContact(confirmation string) error {
 	if name := m.getName(m.selected.contact); !strings.EqualFold(confirmation, name) {
 		return fmt.Errorf("to delete the contact and all messages, type /delete-contact %s", name)
 	}
-	if err := s.device.DeleteContact(m.selected.contact); err != nil {
-		return err
-	}
+	contact := m.selected.contact
+	s.enqueueLine(func(context.Context) (string, error) { return "", s.device.DeleteContact(contact) })
 	m.chats = slices.DeleteFunc(m.chats, func(entry chat) bool { return entry.id == m.selected })
 	m.selectChat(0)
 	return nil
 }
 
 // executeMessageCommand runs a command whose first argument is a message of the selected chat.
-func (s *Session) executeMessageCommand(ctx context.Context, command, arguments string) error {
+func (s *Session) executeMessageCommand(ctx context.Context, selected chatID, command, arguments string) (notice string, err error) {
 	idText, rest, _ := strings.Cut(arguments, " ")
 	id, _ := strconv.ParseInt(strings.TrimPrefix(idText, "#"), 10, 64)
 	message, err := s.device.GetMessage(id)
-	if err != nil || getChatID(message) != s.model.selected {
-		return fmt.Errorf("this chat has no message %s", idText)
+	if err != nil || getChatID(message) != selected {
+		return "", fmt.Errorf("this chat has no message %s", idText)
 	}
-	s.startTask(ctx, func() (string, error) {
-		switch rest = strings.TrimSpace(rest); command {
-		case "/save":
-			paths, err := s.options.SaveAttachments(s.device, message, cmp.Or(rest, "."))
-			return "Saved " + strings.Join(paths, ", "), err
-		case "/edit":
-			return "", s.device.EditMessage(ctx, id, rest)
-		case "/react":
-			return "", s.device.ReactToMessage(ctx, id, rest)
-		}
-		isForEveryone, err := s.device.DeleteMessage(ctx, id)
-		return DescribeDeletion(isForEveryone), err
-	})
-	return nil
+	switch rest = strings.TrimSpace(rest); command {
+	case "/save":
+		paths, err := s.options.SaveAttachments(s.device, message, cmp.Or(rest, "."))
+		return "Saved " + strings.Join(paths, ", "), err
+	case "/edit":
+		return "", s.device.EditMessage(ctx, id, rest)
+	case "/react":
+		return "", s.device.ReactToMessage(ctx, id, rest)
+	}
+	isForEveryone, err := s.device.DeleteMessage(ctx, id)
+	return DescribeDeletion(isForEveryone), err
 }
 
 // startTask runs task in the background, and shows its notice or its error.
@@ -183,14 +183,17 @@ func (s *Session) startTask(ctx context.Context, task func() (notice string, err
 }
 
 // queueDraft saves a message to the selected chat. The running client submits it.
-func (s *Session) queueDraft(ctx context.Context, draft client.Draft) error {
+func (s *Session) queueDraft(draft client.Draft) error {
 	m := s.model
 	if m.findSelectedIndex() < 0 {
 		return errors.New("no chat is selected, or its contact was blocked or deleted")
 	}
 	draft.Contact, draft.Group, m.scrollOffset = m.selected.contact, m.selected.group, 0
-	_, err := s.device.QueueDraft(ctx, draft)
-	return err
+	s.enqueueLine(func(ctx context.Context) (string, error) {
+		_, err := s.device.SendDraft(ctx, draft)
+		return "", err
+	})
+	return nil
 }
 
 // startMove moves in the background, so that chat continues.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"io"
 	"strings"
+	"time"
 	"unicode"
 
 	"example.org/vostok/client"
@@ -35,6 +36,9 @@ const (
 	pasteStart = "200~"
 	pasteEnd   = "\x1b[201~"
 
+	// sequenceTimeout is the longest pause within the sequence of one key, in real time.
+	sequenceTimeout = 50 * time.Millisecond
+
 	maxSequenceLength = 16
 	maxPasteSize      = 2 * client.MaxTextSize
 )
@@ -46,12 +50,38 @@ type key struct {
 }
 
 // keyReader decodes the input of a terminal in raw mode.
-type keyReader struct{ input *bufio.Reader }
+type keyReader struct {
+	input *bufio.Reader
+	// peekDone is closed once the goroutine of waitForInput has stopped using input. It is nil before the first.
+	peekDone chan struct{}
+}
 
-func newKeyReader(input io.Reader) keyReader { return keyReader{bufio.NewReader(input)} }
+func newKeyReader(input io.Reader) *keyReader { return &keyReader{input: bufio.NewReader(input)} }
+
+// waitForInput reports whether a read would return within sequenceTimeout.
+func (r *keyReader) waitForInput() bool {
+	if r.input.Buffered() > 0 {
+		return true
+	}
+	done := make(chan struct{})
+	r.peekDone = done
+	go func() {
+		defer close(done)
+		_, _ = r.input.Peek(1) // The next read gets the error again.
+	}()
+	select {
+	case <-done:
+		return true
+	case <-time.After(sequenceTimeout):
+		return false
+	}
+}
 
 // readKey returns keyNone for a key without a function.
-func (r keyReader) readKey() (key, error) {
+func (r *keyReader) readKey() (key, error) {
+	if r.peekDone != nil {
+		<-r.peekDone
+	}
 	character, _, err := r.input.ReadRune()
 	if err != nil {
 		return key{}, err
@@ -83,8 +113,11 @@ func (r keyReader) readKey() (key, error) {
 }
 
 // readSequence reads what follows an escape character (ECMA-48, section 5.4).
-// The Escape key has no function, so no timeout is needed to recognize it.
-func (r keyReader) readSequence() (key, error) {
+// If nothing follows at once, it was the Escape key.
+func (r *keyReader) readSequence() (key, error) {
+	if !r.waitForInput() {
+		return key{}, nil
+	}
 	introducer, err := r.input.ReadByte()
 	if err != nil {
 		return key{}, err
@@ -94,6 +127,9 @@ func (r keyReader) readSequence() (key, error) {
 	}
 	var sequence []byte
 	for isFinal := false; !isFinal && len(sequence) < maxSequenceLength; {
+		if len(sequence) == 0 && !r.waitForInput() { // The user has typed the introducer.
+			return key{code: keyText, text: string(rune(introducer))}, nil
+		}
 		next, err := r.input.ReadByte()
 		if err != nil {
 			return key{}, err
@@ -111,7 +147,7 @@ func (r keyReader) readSequence() (key, error) {
 
 // readPaste discards what exceeds maxPasteSize. The rest is still too long to
 // send, so the user gets an error instead of a truncated message.
-func (r keyReader) readPaste() (key, error) {
+func (r *keyReader) readPaste() (key, error) {
 	var pasted []byte
 	for {
 		next, err := r.input.ReadByte()

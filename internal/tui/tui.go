@@ -66,6 +66,7 @@ type Session struct {
 	model   *model
 	updates chan func(*model)
 	tasks   sync.WaitGroup
+	input   *inputQueue
 
 	profileChanged, statusChanged chan struct{}
 	notices                       chan string
@@ -76,7 +77,7 @@ type Session struct {
 // NewSession returns a session that does nothing until Run.
 func NewSession(options Options) *Session {
 	return &Session{
-		options: options, model: newModel(), updates: make(chan func(*model)),
+		options: options, model: newModel(), updates: make(chan func(*model)), input: newInputQueue(),
 		profileChanged: make(chan struct{}, 1), statusChanged: make(chan struct{}, 1), notices: make(chan string, 1),
 	}
 }
@@ -108,7 +109,7 @@ func (s *Session) Write(record []byte) (int, error) {
 }
 
 // Run keeps device online and shows it, until the user quits, the input ends or
-// ctx ends. It restores the screen before it returns.
+// ctx ends. Before it returns, it restores the screen and saves every entered line.
 func (s *Session) Run(ctx context.Context, device *client.Client) (err error) {
 	s.device, s.model.self = device, device.Fingerprint()
 	recent, err := device.ListMessages(client.MessageQuery{Limit: orderMessageCount})
@@ -131,7 +132,7 @@ func (s *Session) Run(ctx context.Context, device *client.Client) (err error) {
 	}
 	defer func() {
 		_, leaveErr := io.WriteString(s.options.Output, leaveScreen)
-		err = errors.Join(err, leaveErr)
+		err = errors.Join(err, leaveErr, s.finishInput(ctx))
 	}()
 	ticker := time.NewTicker(refreshInterval)
 	defer ticker.Stop()

@@ -15,8 +15,10 @@ expiry is postponed to that. A message whose time has really passed still expire
 **Tests:** `TestCorrectionOfAStoppedClockExpiresNoUnsentMessage`, `TestUnsentMessageExpiresWhenItsTimeHasPassed`. The tester's script and its control pass.
 `TestConstantClockOffsetRevivesNoMessage` let an hour pass by raising the clock's offset, which is a step; it now uses `Jump`.
 
-**Remaining:** After a reboot between the writing and the correction, no rule can tell the two histories in K13 apart
-(`TestKnownIssueStoppedClockAndRebootExpireAnUnsentMessage`). Only Linux's uptime is read.
+**After a reboot,** or without Linux's uptime, no rule can tell the two histories in K13 apart, and the message was still erased. A review of
+the documented limits pointed out that the device need not choose. It now neither sends nor erases the message, but keeps it as `failed` for one
+more timer period, so that its author can send it again (`TestStoppedClockAndRebootKeepAnUnsentMessageAsFailed`). A message that has truly
+expired thus stays that much longer, on the author's devices only.
 
 **Cost:** Two reads of `/proc` and about 90 bytes per own disappearing message, and one query per command. In a virtual machine whose uptime stops while it is paused,
 an unsent message outlasts the pause.

@@ -11,7 +11,7 @@
 // The state is a JSON object with format 1. It has up to 1,000 changes; the devices; the
 // publication time, summary, closed deliveries and reopenings of the newest version; the latest
 // 500 blocks and 500 deletions of contacts; and the Message-IDs of the latest 200 messages that
-// were cancelled unsent.
+// were cancelled unsent. It also has the latest 100 additions and removals of group members.
 //
 // An unforwarded change also lists the addresses that earlier changes have removed, so that
 // their drains lose their targets. An address that is added again has the later password.

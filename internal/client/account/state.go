@@ -34,6 +34,8 @@ type State struct {
 	Deletions []Block `json:"deletions,omitempty"`
 	// Cancellations is never modified in place.
 	Cancellations []Cancellation `json:"cancellations,omitempty"`
+	// MemberChanges starts with the last, and is never modified in place.
+	MemberChanges []MemberChange `json:"member_changes,omitempty"`
 	// InviteRevisions is by group ID, or "" for the one-to-one link. A greater revision withdraws
 	// the invite links of all devices. For the other keys, see RecordInviteEnd.
 	InviteRevisions map[string]int64 `json:"invite_revisions,omitempty"`
@@ -86,6 +88,7 @@ func (s *State) Clone() *State {
 		Blocks:          s.Blocks,
 		Deletions:       s.Deletions,
 		Cancellations:   s.Cancellations,
+		MemberChanges:   s.MemberChanges,
 		InviteRevisions: maps.Clone(s.InviteRevisions),
 		AutoMove:        s.AutoMove,
 		DrainStarts:     maps.Clone(s.DrainStarts),
@@ -102,6 +105,7 @@ func (s *State) Merge(other *State) bool {
 	hasNewBlocks := s.PutBlocks(other.Blocks)
 	hasNewDeletions := mergeBlocks(&s.Deletions, other.Deletions)
 	hasNewCancellations := s.PutCancellations(other.Cancellations...)
+	changes = s.mergeMemberChanges(other.MemberChanges) || changes
 	hasNewSetting := s.AutoMove.merge(other.AutoMove)
 	hasNewDrainStart := s.mergeDrainStarts(other.DrainStarts)
 	hasNewPin := s.mergeRelayPins(other.RelayPins)
@@ -141,6 +145,9 @@ func (s *State) Digest() string {
 	}
 	for _, deletion := range s.Deletions {
 		data = strconv.AppendBool(strconv.AppendInt(append(append(data, deletion.Contact...), 5), deletion.Revision, 10), deletion.IsBlocked)
+	}
+	for _, change := range s.MemberChanges {
+		data = fmt.Append(data, change)
 	}
 	for _, cancellation := range s.Cancellations {
 		data = append(append(data, cancellation.MessageID...), 6)

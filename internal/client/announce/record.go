@@ -183,7 +183,7 @@ func (a *Account) PlanAccountMerge(timers Timers, scope ReadScope, now time.Time
 // NeedsAccountRecord is false while every copy of the profile has the whole state.
 func (a *Account) NeedsAccountRecord() bool {
 	return a.State.HasSiblings() || len(a.State.Changes) > 1 || len(a.State.InviteRevisions) > 0 || len(a.State.Cancellations) > 0 ||
-		a.State.AutoMove.Revision > 0
+		a.State.AutoMove.Revision > 0 || len(a.State.MemberChanges) > 0
 }
 
 func listDomains(addresses []address.Address) (domains []string) {

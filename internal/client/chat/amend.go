@@ -1,6 +1,7 @@
 package chat
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/contacts"
+	"example.org/vostok/internal/client/group"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/format/pgpmime"
@@ -262,6 +264,8 @@ func (c *Service) QueueAmendment(tx *store.Tx, id int64, kind store.MessageKind,
 	row, err := c.buildAmendment(tx, id, kind, text)
 	if err == nil && kind == store.KindEdit {
 		err = c.recordEarlyEdit(tx, id)
+	} else if err == nil && kind == store.KindDeletion {
+		err = c.checkRemovalAnnounced(tx, id)
 	}
 	if err != nil {
 		return err
@@ -306,10 +310,25 @@ func ParseReaction(text string) (string, error) {
 // DeleteOnThisDevice erases the message with the given ID, and tells nobody.
 func (c *Service) DeleteOnThisDevice(tx *store.Tx, id int64) error {
 	row, err := c.requireMessage(tx, id)
-	if err != nil {
+	if err := cmp.Or(err, c.checkRemovalAnnounced(tx, id)); err != nil {
 		return err
 	}
 	return c.deleteLocally(tx, row)
+}
+
+// checkRemovalAnnounced refuses the deletion of the user's notice of a removal or a departure while someone may lack
+// it whom no later message tells: a deleted message is not sent.
+func (c *Service) checkRemovalAnnounced(tx *store.Tx, id int64) error {
+	notice, _, err := tx.GetMessage(id)
+	removed := group.GetRemovedMember(notice.Details.Headers)
+	if err != nil || !notice.Outgoing || removed == "" {
+		return err
+	}
+	unconfirmed, err := tx.ListUnconfirmedRecipients(id)
+	if err == nil && (notice.State == types.MessageStateQueued || slices.Contains(unconfirmed, removed) || removed == c.Fingerprint() && len(unconfirmed) > 0) {
+		return profile.NewArgumentError("message %d tells the group of the removal of a member, and can be deleted once it is delivered", id)
+	}
+	return err
 }
 
 // deleteShownParts is deleteByReference, and returns the shown rows that it has deleted: the message

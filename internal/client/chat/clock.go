@@ -11,7 +11,7 @@ import (
 
 // An expiry is a reading of the device's clock, so setting that clock forward would end timers
 // early. Comparing it with a relay's clock tells such a step from the passage of time. An offset
-// is how far the relay's clock is ahead. Offsets only ever postpone an expiry.
+// is how far the relay's clock is ahead. An offset advances an expiry only to one timer period from now.
 const (
 	clockStateName = "expiry_clock"
 	// offsetTolerance is the difference up to which two offsets count as equal.
@@ -48,9 +48,15 @@ func (c *Service) ApplyClockOffset(tx *store.Tx, offset time.Duration) error {
 		previous.Offset = offset // One measurement shows no step.
 	}
 	var afterID int64
+	isClockCorrect := offset.Abs() < offsetTolerance
 	for _, covered := range previous.Ranges {
 		if step := covered.Offset - offset; step >= offsetTolerance {
 			if err := c.postponeExpiries(tx, afterID, covered.LastID, func(store.Message) time.Duration { return step }); err != nil {
+				return err
+			}
+			covered.Offset = offset
+		} else if step <= -offsetTolerance && isClockCorrect {
+			if err := c.limitExpiries(tx, afterID, covered.LastID); err != nil {
 				return err
 			}
 			covered.Offset = offset
@@ -59,6 +65,9 @@ func (c *Service) ApplyClockOffset(tx *store.Tx, offset time.Duration) error {
 		afterID = covered.LastID
 	}
 	isBackdated, err := tx.FindBackdatedMessages(afterID, previous.MeasuredAt, offsetTolerance)
+	if err == nil && isClockCorrect {
+		err = c.limitExpiries(tx, afterID, lastID)
+	}
 	if err != nil {
 		return err
 	}
@@ -88,6 +97,20 @@ func (c *Service) postponeExpiries(tx *store.Tx, afterID, lastID int64, getStep 
 		expiresAt := c.addClockStep(row.ExpiresAt, row.Details.Timer, getStep(row))
 		if err == nil && expiresAt.After(row.ExpiresAt) && !row.Details.IsExpiryPostponed {
 			row.ExpiresAt, row.Details.IsExpiryPostponed = expiresAt, true
+			err = tx.SetExpiry(row)
+		}
+	}
+	return err
+}
+
+// limitExpiries corrects the expiries that were computed under a fast clock. The relays have confirmed the present one.
+func (c *Service) limitExpiries(tx *store.Tx, afterID, lastID int64) error {
+	rows, err := tx.ListExpiringRange(afterID, lastID)
+	for _, row := range rows {
+		// The user's amendment has the expiry of its message, and the timer of its own writing.
+		hasOwnTimer := row.Details.Timer != 0 && (row.Target == "" || !row.Outgoing)
+		if limit := c.Clock.Now().Add(time.Duration(row.Details.Timer) * time.Second); err == nil && hasOwnTimer && row.ExpiresAt.Sub(limit) >= offsetTolerance {
+			row.ExpiresAt = limit
 			err = tx.SetExpiry(row)
 		}
 	}

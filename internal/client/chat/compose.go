@@ -21,9 +21,10 @@ const headerMilliseconds = "vostok-date-milliseconds"
 
 // FilterRecipients returns those of recipients to whom the outgoing message may still go: none
 // once it is deleted, superseded or expired, and nobody who is blocked or has left its group.
+// An edit goes only to the recipients of its message.
 // A recipient whose key has not arrived may get it.
 func (c *Service) FilterRecipients(tx *store.Tx, message store.Message, recipients []profile.Fingerprint, now time.Time) (allowed []profile.Fingerprint, err error) {
-	if message.IsDeleted(now) {
+	if message.IsDeleted(now) || message.Details.MayHaveExpired {
 		return nil, nil
 	}
 	if isLate, err := isPastSendDeadline(tx, message, now); err != nil || isLate {
@@ -40,6 +41,11 @@ func (c *Service) FilterRecipients(tx *store.Tx, message store.Message, recipien
 		}
 		if message.From == "" && group.IsChange(message.Details.Headers) && state.IsRemovedByOther(c.Fingerprint()) {
 			return nil, nil
+		}
+	}
+	if message.Kind == store.KindEdit {
+		if recipients, err = filterEditRecipients(tx, message, state, recipients); err != nil {
+			return nil, err
 		}
 	}
 	for _, recipient := range recipients {
@@ -189,8 +195,8 @@ func (c *Service) planGossip(tx *store.Tx, row *store.Message, state *group.Grou
 			versions[member] = contact.Version
 		}
 	}
-	// A message may never arrive if it expires, or if it is too large for a mailbox. A reaction may go to some members only.
-	isDurable := isSmall && row.Kind != store.KindReaction && row.ExpiresAt.IsZero() && group.GetRemovedMember(row.Details.Headers) == ""
+	// A message may never arrive if it expires, or if it is too large for a mailbox. A reaction or an edit may go to some members only.
+	isDurable := isSmall && row.Kind != store.KindReaction && row.Kind != store.KindEdit && row.ExpiresAt.IsZero() && group.GetRemovedMember(row.Details.Headers) == ""
 	row.Details.Gossip, row.Details.GossipsAll = state.PlanGossip(versions, row.StoredAt, isDurable)
 	return tx.PutGroup(state)
 }

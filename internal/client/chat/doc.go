@@ -9,12 +9,13 @@
 //
 // # Sending
 //
-// Sending, setting a timer and changing a message first fetch waiting mail, for at most 2
-// seconds, so that they use the newest addresses, members and blocks. Any device of the user
+// Sending, setting a timer and changing a message first fetch the waiting mail,
+// so that they use the newest addresses, members and blocks. Any device of the user
 // sends a lost message again, unless it was deleted or its recipient was blocked since; package
 // ledger has the rules. A message to a recipient who is blocked afterwards stays unconfirmed,
 // and may still arrive. An edit or a reaction that the user has replaced is not sent any more.
-// Edits, deletions and reactions apply in any order of arrival.
+// An edit goes only to the recipients of its message. Edits, deletions and reactions apply in any
+// order of arrival.
 //
 // # Disappearing messages
 //
@@ -29,7 +30,9 @@
 // send notices that, provided that the clocks of all its relays agree. It postpones the
 // expiries by the step: once per message, and to at most one timer period from then. On Linux,
 // the timer of an unsent message also follows the system's uptime, so no step of the clock
-// before the next boot shortens it.
+// before the next boot shortens it. An unsent message whose expiry the uptime cannot confirm is not
+// sent, and stays as a failed one for one more period. Once a fast clock is corrected, no expiry is
+// more than one period away.
 //
 // # Keys in groups
 //

@@ -280,7 +280,7 @@ func (c *Service) updateGroup(tx *store.Tx, id string, view *group.View, merge f
 	}
 	state := previous.Clone()
 	merge(state)
-	if err := tx.PutGroup(state); err != nil {
+	if err := errors.Join(tx.PutGroup(state), c.recordMemberChanges(tx, id, listChangedMembers(previous, state))); err != nil {
 		return err
 	}
 	if previous.FindMember(c.Fingerprint()) != nil && !previous.HasMember(c.Fingerprint()) && state.HasMember(c.Fingerprint()) {

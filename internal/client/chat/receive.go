@@ -294,6 +294,9 @@ func (c *Service) storeReceivedMessage(tx *store.Tx, incoming *IncomingMail) (ro
 		return row, c.introduceUser(tx, row, newcomers)
 	}
 	recipients, unsent, err := c.readRecipients(tx, row, received.Message)
+	if err == nil && setRecipients(&row, recipients) {
+		err = tx.SetMessageContent(row)
+	}
 	if err != nil {
 		return row, err
 	}

@@ -168,15 +168,30 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 			return err
 		}
 		recordGroupState(row, state)
-	}
-	if err := c.InsertMessage(tx, row, files); err != nil {
-		return err
+		subject := cmp.Or(group.GetAddedMember(row.Details.Headers), group.GetRemovedMember(row.Details.Headers))
+		if member := state.FindMember(subject); member != nil {
+			if err := c.recordMemberChanges(tx, state.ID, []group.Member{*member}); err != nil {
+				return err
+			}
+		}
 	}
 	recipients := slices.DeleteFunc(c.listRecipients(*row, state), func(recipient profile.Fingerprint) bool {
 		return len(selected) > 0 && !slices.Contains(selected, recipient)
 	})
+	var unblocked []profile.Fingerprint
 	for _, recipient := range recipients {
-		if err := c.queueDelivery(tx, *row, recipient); err != nil {
+		if contact, _, err := tx.GetContact(recipient); err != nil {
+			return err
+		} else if !contact.Blocked {
+			unblocked = append(unblocked, recipient)
+		}
+	}
+	setRecipients(row, unblocked)
+	if err := c.InsertMessage(tx, row, files); err != nil {
+		return err
+	}
+	for _, recipient := range unblocked {
+		if err := tx.AddDelivery(row.ID, recipient); err != nil {
 			return err
 		}
 	}
@@ -184,12 +199,4 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 		c.EmitOnCommit(tx, types.MessageQueued{Message: NewMessage(*row)})
 	}
 	return c.recordWriting(tx, *row, recipients, time.Time{})
-}
-
-func (c *Service) queueDelivery(tx *store.Tx, row store.Message, recipient profile.Fingerprint) error {
-	contact, _, err := tx.GetContact(recipient)
-	if err != nil || contact.Blocked {
-		return err
-	}
-	return tx.AddDelivery(row.ID, recipient)
 }

@@ -173,13 +173,13 @@ func revealsTimerChange(tx *store.Tx, row store.Message, stored store.Timer) (bo
 	return row.Details.Previous != "" && len(parents) == 0, err
 }
 
-// MergeContactTimers adopts a sibling's newer timers of one-to-one chats, whose notices the deletion of
-// the contact has erased. timers is by chat.
-func (c *Service) MergeContactTimers(tx *store.Tx, timers map[string]store.Timer) error {
+// MergeSiblingTimers adopts a sibling's newer timers, whose notices may be deleted. timers is by chat.
+func (c *Service) MergeSiblingTimers(tx *store.Tx, timers map[string]store.Timer) error {
 	for chat, timer := range timers {
 		isContact, contactErr := tx.HasContact(profile.Fingerprint(chat))
+		_, isGroup, groupErr := tx.GetGroup(chat)
 		stored, err := tx.GetTimer(chat)
-		if err = errors.Join(contactErr, err); err == nil && isContact && timer.ChangedAt.After(stored.ChangedAt) {
+		if err = errors.Join(contactErr, groupErr, err); err == nil && (isContact || isGroup) && timer.ChangedAt.After(stored.ChangedAt) {
 			err = tx.PutTimer(chat, timer)
 		}
 		if err != nil {
@@ -250,7 +250,11 @@ func (c *Service) tombstoneExpiredRows(ctx context.Context) (next time.Time, err
 		err = c.Store.Update(ctx, func(tx *store.Tx) error {
 			rows, err := tx.ListExpiringMessages(batchSize)
 			for _, row := range rows {
-				if err == nil && row.IsDeleted(now) {
+				if err != nil || !row.IsDeleted(now) {
+					continue
+				}
+				var isKept bool
+				if isKept, err = c.keepUnsentMessage(tx, row.ID); err == nil && !isKept {
 					err = c.deleteRow(tx, row)
 					c.warnIfUnsent(tx, row)
 				}

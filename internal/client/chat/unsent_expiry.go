@@ -2,9 +2,11 @@ package chat
 
 import (
 	"context"
+	"time"
 
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
+	"example.org/vostok/internal/clock"
 )
 
 // No relay has seen the clock under which a message was written offline, so no offset shows that this
@@ -54,4 +56,25 @@ func (c *Service) listPrematureExpiries(tx *store.Tx) (changed []store.Message, 
 		}
 	}
 	return changed, nil
+}
+
+// keepUnsentMessage is for a row that has expired by the device's clock. If it is an unsent message and the uptime cannot confirm
+// that, the clock may have stood still. The message is then not sent, but stays for another timer period as a failed one.
+func (c *Service) keepUnsentMessage(tx *store.Tx, id int64) (isKept bool, err error) {
+	row, _, err := tx.GetMessage(id)
+	if err != nil || !row.Outgoing || row.From != "" || row.Kind != store.KindShown || row.Details.MayHaveExpired {
+		return false, err
+	}
+	if bootID := c.Clock.ReadUptime().BootID; bootID != "" && bootID == row.Details.UptimeAtExpiry.BootID {
+		return false, nil
+	}
+	if deliveries, err := tx.ListDeliveries(id, false); err != nil || len(deliveries) == 0 {
+		return false, err // A sibling has written it.
+	}
+	row.ExpiresAt = c.Clock.Now().Add(time.Duration(row.Details.Timer) * time.Second)
+	row.Details.MayHaveExpired, row.Details.UptimeAtExpiry = true, clock.Uptime{}
+	tx.OnCommit(func() {
+		c.Logger.Warn("a message may have expired before it could be sent; it stays in the history as failed for one timer period", "id", id)
+	})
+	return true, tx.SetExpiry(row)
 }

@@ -95,6 +95,9 @@ func (c *Service) Restore(ctx context.Context, directory string, backup io.Reade
 			original.Unlinked, original.RelinkCount = true, original.RelinkCount+restoreRelinkIncrement
 			original.Location = account.Location(message.LiteralData.FileName)
 			state.PutDevice(original)
+			if err := tx.SkipMessageIDs(original.LinkedAt.Time(), c.Clock.Now()); err != nil {
+				return "", err
+			}
 			// A release that wrote no location did not record the ends of links to groups either.
 			if err := records.RestoreInvitations(tx, state, original.ID, c.DeviceID, original.Location != ""); err != nil {
 				return "", err

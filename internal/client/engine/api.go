@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -33,6 +34,7 @@ func (c *Client) ExportDevice(ctx context.Context, path string) error {
 	if err := c.refreshAccount(ctx); err != nil {
 		return err
 	}
+	c.eraseExpiredMessages(ctx)
 	return c.Devices.ExportDevice(ctx, path)
 }
 
@@ -59,11 +61,14 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, skipped))
 	defer cancel()
 	defer c.HTTPTransport.CloseIdleConnections()
+	var unreadErr error
 	refresh := func() error {
 		if options.hasFetched {
 			return nil
 		}
-		return c.refreshNewMailboxes(ctx, refreshForChange, skipped)
+		result, err := c.refreshNewMailboxes(ctx, refreshForChange, refreshLoginTimeout, skipped)
+		unreadErr = cmp.Or(unreadErr, result.unreadErr)
+		return err
 	}
 	if err := c.Moves.WaitForAdmission(ctx, options.onlyRelay); err != nil {
 		return types.ChangeResult{}, err
@@ -111,7 +116,12 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 		}
 		return saved.Announce(ctx)
 	})
-	return c.confirmResult(ctx, saved.GetResult(ctx, err)), nil
+	result := c.confirmResult(ctx, saved.GetResult(ctx, err))
+	// The unread mail may have a contact's new address. The updates are uploaded anyway, since the relay may be why the user moves.
+	if result.State == types.ChangeStateQueued && unreadErr != nil {
+		result.State, result.Problem = types.ChangeStateSaved, unreadErr.Error()
+	}
+	return result, nil
 }
 
 // lookUpContactsInBurst replaces the fetch for a change that may continue a sibling's burst. That sibling may have

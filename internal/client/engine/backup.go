@@ -11,6 +11,12 @@ import (
 	"example.org/vostok/internal/client/store"
 )
 
+// Backup is the method of package client, which copies no expired message.
+func (c *Client) Backup(ctx context.Context, path, passphrase string) error {
+	c.eraseExpiredMessages(ctx)
+	return c.Devices.Backup(ctx, path, passphrase)
+}
+
 // Restore creates a profile in directory from the output of Backup.
 func Restore(ctx context.Context, directory string, backup io.Reader, restoreOptions types.RestoreOptions, options types.Options) (*Client, error) {
 	c := newClient(options)

@@ -37,7 +37,7 @@ func TestMailIsNotAcknowledgedWhileSyncsFail(t *testing.T) {
 	bob.sendText(alice, "in the page cache", types.MessageStateSubmitted)
 	// A refresh stores mail, and acknowledges none.
 	alice.relays.WaitUntil("Alice has stored the message", func() bool {
-		err := alice.refresh(t.Context(), refreshForChange)
+		_, err := alice.refresh(t.Context(), refreshForChange)
 		return err == nil && len(alice.listInbox()) == 1
 	})
 	failing := alice.reopenAfterKill(func(operation machine.SQLiteOperation) bool { return operation == machine.SQLiteSync })

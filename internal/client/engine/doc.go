@@ -4,13 +4,18 @@
 // The engine owns each sequence: fetch, decide, commit, send. The packages below it make one
 // step each and never call back. send.go has the sequence of a message, api.go that of a move,
 // sync.go and reconcile.go those of Sync and Run. A context carries only options of the
-// transport, such as profile.WithSkipList; whether mail has been fetched is an argument.
+// transport, such as profile.WithSkipList and DeferredSubmission; whether mail has been fetched is an argument.
 //
 // # Fetching
 //
 // Mail stays on the relay until the device has stored it durably. If a message does not fit on
 // the disk, it and the later mail of that mailbox wait there, and Run downloads it again once
 // the space is free.
+//
+// Before a message or a change, the device reads each mailbox that accepts its login, up to the
+// mail that was there at that time. Only the login has a short timeout. A fetch that breaks off,
+// or that the disk stops, leaves messages queued and a change in the state "saved"; see
+// findUnreadMail. A mailbox that accepts no login delays nothing.
 //
 // A mail to several of the user's addresses is stored once. One above 256 KiB is also
 // downloaded once, apart from its start: a copy is skipped if it begins like a mail that was

@@ -67,6 +67,13 @@ func TestSyncAndSendEraseExpiredTextFromEveryFile(t *testing.T) {
 	t.Parallel()
 	for name, runCommand := range map[string]func(device, contact *testDevice){
 		"sync": func(device, _ *testDevice) { syncDevices(device) },
+		"offline send": func(device, contact *testDevice) {
+			device.relays.Stop(0)
+			device.refreshedAt.Store(nil)
+			device.sendText(contact, "later", types.MessageStateQueued)
+		},
+		"backup": func(device, _ *testDevice) { device.writeBackup() },
+		"export": func(device, _ *testDevice) { device.exportLinkFile() },
 		"send": func(device, contact *testDevice) {
 			device.relays.WaitUntil("a send has read the mailbox", func() bool {
 				device.refreshedAt.Store(nil)

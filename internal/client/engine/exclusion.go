@@ -47,7 +47,7 @@ func (c *Client) PublishContactChanges(ctx context.Context) error {
 	if !hasSiblings {
 		return nil
 	}
-	if err := c.refresh(ctx, refreshForSend); err != nil {
+	if err := c.readBeforeSending(ctx); err != nil {
 		return err
 	}
 	return c.submitQueued(ctx)
@@ -60,10 +60,11 @@ func (c *Client) readBeforeExclusion(ctx context.Context) error {
 		return err
 	}
 	a, err := c.Records.ReadAccount()
-	if err == nil && a.State.RequiredVersion() != 0 {
-		err = c.refresh(ctx, refreshForChange)
+	if err != nil || a.State.RequiredVersion() == 0 {
+		return err
 	}
-	return err
+	result, err := c.refresh(ctx, refreshForChange)
+	return cmp.Or(err, result.unreadErr)
 }
 
 // fetchAndAdoptBlocks is the step of Run that calls AdoptBlocks, once it has read the waiting mail.
@@ -74,7 +75,7 @@ func (c *Client) fetchAndAdoptBlocks(ctx context.Context) (time.Time, error) {
 	mailboxes, err := profile.Read(c.Profile, (*store.Tx).ListMailboxes)
 	hasReadCurrent := false
 	for _, mailbox := range mailboxes {
-		if followed, isFollowed := c.followedMailboxes.Load(mailbox.Address); isFollowed && followed.(*follower).fetchNow(ctx, backgroundRefreshTimeout) {
+		if followed, isFollowed := c.followedMailboxes.Load(mailbox.Address); isFollowed && followed.(*follower).fetchNow(ctx, ctx) == nil {
 			hasReadCurrent = hasReadCurrent || !mailbox.Draining
 		}
 	}
@@ -86,11 +87,11 @@ func (c *Client) fetchAndAdoptBlocks(ctx context.Context) (time.Time, error) {
 
 // BlockAfterRefresh is the method of package client.
 func (c *Client) BlockAfterRefresh(ctx context.Context, fingerprint profile.Fingerprint) error {
-	ctx, cancel := context.WithTimeout(ctx, changeRefreshTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	hasSiblings, err := profile.Read(c.Profile, c.Records.HasLinkedSiblings)
 	if hasSiblings {
-		err = c.refresh(ctx, refreshForChange)
+		_, err = c.refresh(ctx, refreshForChange)
 	}
 	c.LogFailure(ctx, "fetch before a block", err)
 	return c.Block(fingerprint)

@@ -23,7 +23,10 @@ var drainingBackoff = clock.Backoff{Initial: time.Second, Max: 10 * time.Minute}
 // outageFailureCount reconnections outlast the restart of a relay.
 const outageFailureCount = 6
 
-var errOverdueDrain = errors.New("a drain should have ended while this device was offline")
+var (
+	errOverdueDrain = errors.New("a drain should have ended while this device was offline")
+	errNotConnected = errors.New("the mailbox has no working connection")
+)
 
 // follower does the work of Run on one mailbox: it stores mail as it arrives,
 // and acknowledges it.
@@ -48,6 +51,8 @@ type follower struct {
 	// reader is the last connection, and nextFetch the next fetch to start on it.
 	reader    atomic.Pointer[mailboxReader]
 	nextFetch atomic.Pointer[fetchRound]
+	// currentFetch is the last fetch that has started.
+	currentFetch atomic.Pointer[fetchRound]
 	// firstFetch is the current or next attempt to go online, and isConnected is true from its login
 	// to the end of the connection. A value in reconnects ends the backoff.
 	firstFetch  atomic.Pointer[fetchRound]
@@ -68,6 +73,18 @@ func newFetchRound() *fetchRound { return &fetchRound{done: make(chan struct{})}
 func (r *fetchRound) setResult(err error) {
 	r.err = err
 	close(r.done)
+}
+
+// wait returns the result of a round whose relay has answered. It ends early with ctx, or once abort is closed.
+func (r *fetchRound) wait(ctx context.Context, abort <-chan struct{}) error {
+	select {
+	case <-r.done:
+		return r.err
+	case <-abort:
+		return errNotConnected
+	case <-ctx.Done():
+		return unreadError{context.Cause(ctx)}
+	}
 }
 
 // startFollower adds its goroutines to workers. They end with ctx, or at stop.
@@ -188,6 +205,7 @@ func (f *follower) followSession(ctx context.Context) error {
 			return cmp.Or(err, errOverdueDrain)
 		}
 	}
+	c.verifyRestoredLinks(ctx)
 	reader, err := c.openMailbox(ctx, f.mailbox)
 	if err != nil {
 		return err
@@ -198,6 +216,7 @@ func (f *follower) followSession(ctx context.Context) error {
 	defer f.isConnected.Store(false)
 	for {
 		round := f.nextFetch.Swap(newFetchRound())
+		f.currentFetch.Store(round)
 		size, err := c.fetchNewMail(ctx, reader)
 		if round.setResult(err); err != nil {
 			return err
@@ -221,54 +240,42 @@ func (f *follower) followSession(ctx context.Context) error {
 	}
 }
 
-// connectNow ends the backoff, and reports whether the follower has gone online. Only the login
-// has a timeout.
-func (f *follower) connectNow(ctx context.Context) bool {
+// connectNow ends the backoff, and returns nil once the follower has gone online. Only the login
+// has a timeout, and also ends with loginCtx.
+func (f *follower) connectNow(ctx, loginCtx context.Context) error {
 	round := f.firstFetch.Load()
 	if f.isOnline.Load() {
-		return true
+		return nil
 	}
 	select {
 	case f.reconnects <- struct{}{}:
 	default:
 	}
-	for {
-		select {
-		case <-round.done:
-			return round.err == nil
-		case <-ctx.Done():
-			return false
-		case <-time.After(refreshLoginTimeout):
-			if !f.isConnected.Load() {
-				return false
-			}
-		}
+	select {
+	case <-round.done:
+		return round.err
+	case <-loginCtx.Done():
+	case <-time.After(refreshLoginTimeout):
 	}
+	if !f.isConnected.Load() {
+		return errNotConnected
+	}
+	return round.wait(ctx, nil)
 }
 
-// fetchNow reports whether the connection still works, and returns once the mail that preceded
-// the call is stored, or after timeout. After a suspension or a change of network, a connection is
-// dead long before it fails.
-func (f *follower) fetchNow(ctx context.Context, timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	pingCtx, cancelPing := context.WithTimeout(ctx, sendRefreshTimeout)
+// fetchNow returns nil once the mail that preceded the call is stored. It first tests the connection, until loginCtx
+// ends: after a suspension or a change of network, a connection is dead long before it fails.
+func (f *follower) fetchNow(ctx, loginCtx context.Context) error {
+	pingCtx, cancelPing := context.WithTimeout(loginCtx, sendRefreshTimeout)
 	defer cancelPing()
 	reader := f.reader.Load()
-	if reader.Ping(pingCtx) != nil {
-		return false
+	if err := reader.Ping(pingCtx); err != nil {
+		return err
 	}
 	round := f.nextFetch.Load()
 	round.isAwaited.Store(true)
 	reader.Wake()
-	select {
-	case <-round.done:
-		return round.err == nil
-	case <-reader.Done():
-		return false
-	case <-ctx.Done():
-		return true // A second connection would only repeat the download in progress.
-	}
+	return round.wait(ctx, reader.Done())
 }
 
 func (f *follower) goOnline(ctx context.Context) error {

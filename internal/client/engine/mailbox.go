@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type mailboxReader struct {
 	// lastUID may lag behind the stored cursor, which other processes advance too.
 	lastUID    uint32
 	hasFetched bool
+	// stopUID, unless 0, makes fetchNewMail return errBacklogRead instead of a further batch above it.
+	stopUID uint32
 }
 
 // mailboxOpener is openMailbox, possibly with a timeout.
@@ -152,16 +155,18 @@ func (c *Client) reportFetch(ctx context.Context, mailbox store.Mailbox, reader 
 // fetchMailbox returns an open reader at the end of mailbox. A relay that finds damage in the
 // middle of a message can only close the connection, so each position gets a second one.
 func (c *Client) fetchMailbox(ctx context.Context, mailbox store.Mailbox, open mailboxOpener) (*mailboxReader, error) {
+	var fetchErr error
 	for failedAfterUID := int64(-1); ; {
 		reader, err := open(ctx, mailbox)
 		if err != nil {
-			return nil, err
+			return nil, errors.Join(err, fetchErr)
 		}
 		if _, err = c.fetchNewMail(ctx, reader); err == nil {
 			return reader, nil
 		}
+		fetchErr = markUnread(reader, err)
 		if reader.Close(); !errors.Is(err, io.ErrUnexpectedEOF) && !errors.Is(err, io.EOF) || int64(reader.lastUID) <= failedAfterUID {
-			return nil, err
+			return nil, fetchErr
 		}
 		failedAfterUID = int64(reader.lastUID)
 	}
@@ -184,6 +189,9 @@ func (c *Client) fetchNewMail(ctx context.Context, reader *mailboxReader) (size 
 	isCopy := func(head []byte) (bool, error) { return copies.isCopy(ctx, head) }
 	err = reader.FetchFiltered(ctx, reader.lastUID, isCopy, func(batch []fetch.Message) error {
 		defer copies.releaseLock()
+		if reader.stopUID != 0 && size > 0 && batch[0].UID > reader.stopUID {
+			return errBacklogRead
+		}
 		if err := c.receiveBatch(ctx, reader.owner, reader.UIDValidity(), batch); err != nil {
 			return err
 		}
@@ -195,8 +203,8 @@ func (c *Client) fetchNewMail(ctx context.Context, reader *mailboxReader) (size 
 	})
 	// Mail that is gone unread was lost in a restore of the relay, or was acknowledged by
 	// this device before its own restore.
-	if hasGap = hasGap || reader.lastUID < reader.GetLastAssignedUID() && !reader.hasFetched; err == nil && hasGap {
-		err = c.Store.Update(ctx, c.Siblings.RequestComparison)
+	if hasGap = hasGap || reader.lastUID < reader.GetLastAssignedUID() && !reader.hasFetched; (err == nil || errors.Is(err, errBacklogRead)) && hasGap {
+		err = cmp.Or(c.Store.Update(ctx, c.Siblings.RequestComparison), err)
 	}
 	reader.hasFetched = true
 	return size, err

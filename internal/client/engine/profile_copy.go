@@ -54,7 +54,8 @@ func (c *Client) detectProfileCopy(ctx context.Context, reader *mailboxReader) e
 		if err != nil || !isReplaced {
 			return err
 		}
-		return c.warnOfCopy(tx, storedUID)
+		// The copy may be a file backup, which a script takes for the original.
+		return errors.Join(tx.SkipMessageIDs(a.State.Changes[0].Time.Time(), c.Clock.Now()), c.warnOfCopy(tx, storedUID))
 	})
 }
 

@@ -37,7 +37,7 @@ func (c *Client) announceChange(ctx context.Context, request move.Request) (time
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := c.refresh(ctx, refreshForChange); err != nil {
+	if _, err := c.refresh(ctx, refreshForChange); err != nil {
 		return time.Time{}, err
 	}
 	request.HasFetched = true
@@ -131,6 +131,7 @@ func (c *Client) listSteps(workers *sync.WaitGroup) []step {
 		{"report messages", store.TopicChat, c.newMessageReporter()},
 		{"compare with siblings", store.TopicOther | store.TopicSiblings, c.reconcileSiblings},
 		{"adopt blocks", store.TopicOther | store.TopicContact, c.fetchAndAdoptBlocks},
+		{"adopt changes of members", store.TopicOther, c.fetchAndAdoptMemberChanges},
 		{"watch account record", store.TopicOther, watcher.Reconcile},
 	}
 }

@@ -1,7 +1,10 @@
 package engine
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,20 +28,33 @@ const (
 	refreshForQueue
 )
 
-func (p refreshPurpose) getTimeout() time.Duration {
-	return [...]time.Duration{refreshForSend: sendRefreshTimeout, refreshForChange: changeRefreshTimeout, refreshForQueue: backgroundRefreshTimeout}[p]
+func (p refreshPurpose) getLoginTimeout() time.Duration {
+	if p == refreshForSend {
+		return sendRefreshTimeout
+	}
+	return refreshLoginTimeout
 }
 
-// refresh applies the mail that waits, so that what follows acts on the newest
-// addresses. It uses the connections of Run that still work, and before a send leaves out the mailboxes that
-// fail while another works. A relay's failure is no error, but the removal of this device is.
+// errFetchInProgress ends the wait for a fetch after backgroundRefreshTimeout.
+var errFetchInProgress = errors.New("the download has not ended")
+
+// refreshResult has at most one field set. Without any, no mailbox is reachable.
+type refreshResult struct {
+	isComplete bool
+	// unreadErr is the result of findUnreadMail.
+	unreadErr error
+}
+
+// refresh applies the mail that waits, so that what follows acts on the newest addresses, members and blocks.
+// Only the logins have a short timeout. It uses the connections of Run that still work, and before a send leaves out the
+// mailboxes that fail while another works. A relay's failure is no error, but the removal of this device is.
 //
 // The connections stay open until ctx ends, and carry the small requests that follow.
-func (c *Client) refresh(ctx context.Context, purpose refreshPurpose) error {
+func (c *Client) refresh(ctx context.Context, purpose refreshPurpose) (refreshResult, error) {
 	if purpose == refreshForSend && c.hasJustRefreshed() {
-		return c.Devices.CheckDeviceLinked(ctx)
+		return refreshResult{isComplete: true}, c.Devices.CheckDeviceLinked(ctx)
 	}
-	return c.refreshNewMailboxes(ctx, purpose, &profile.SkipList{})
+	return c.refreshNewMailboxes(ctx, purpose, purpose.getLoginTimeout(), &profile.SkipList{})
 }
 
 func (c *Client) hasJustRefreshed() bool {
@@ -47,9 +63,9 @@ func (c *Client) hasJustRefreshed() bool {
 }
 
 // refreshNewMailboxes is refresh for the mailboxes that skipped has not visited. It adds the relays that hang to skipped.
-func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose, skipped *profile.SkipList) error {
+func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose, loginTimeout time.Duration, skipped *profile.SkipList) (result refreshResult, err error) {
 	if _, err := c.Records.ExpireDrains(ctx); err != nil {
-		return err
+		return result, err
 	}
 	var ownRelays ledger.OwnRelays
 	mailboxes, err := profile.Read(c.Profile, func(tx *store.Tx) (_ []store.Mailbox, err error) {
@@ -59,36 +75,45 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 		return tx.ListMailboxes()
 	})
 	if err != nil {
-		return err
+		return result, err
 	}
 	fetcher := c.newMailboxFetcher(skipped)
 	var workers sync.WaitGroup
 	var isRunning, hasRead atomic.Bool
-	isSend, timeout := purpose != refreshForChange, purpose.getTimeout()
-	// Run goes on fetching by itself, so it waits only briefly for the rest once it has read a
+	isSend := purpose != refreshForChange
+	fetchCtx, cancelFetch := context.WithTimeoutCause(profile.WithSkipList(ctx, skipped), backgroundRefreshTimeout, errFetchInProgress)
+	defer cancelFetch()
+	// Run goes on connecting by itself, so it waits only briefly for the other logins once it has read a
 	// current mailbox.
-	stragglerCtx, cancelStragglers := context.WithCancel(ctx)
+	stragglerCtx, cancelStragglers := context.WithCancel(fetchCtx)
 	stragglerTimer := time.AfterFunc(backgroundRefreshTimeout, cancelStragglers)
 	for _, mailbox := range mailboxes {
-		followed, isFollowed := c.followedMailboxes.Load(mailbox.Address)
+		_, isFollowed := c.followedMailboxes.Load(mailbox.Address)
 		switch {
 		case mailbox.Closing || !fetcher.skipped.Visit(mailbox.Address):
 		case isSend && !isFollowed && !ownRelays.IsWorking(mailbox.Address) && ownRelays.HasWorkingRoute():
 			fetcher.skipped.Add(mailbox.Address.Domain())
 		default:
+			fetchErr := new(error)
+			fetcher.errors[mailbox] = fetchErr
 			workers.Go(func() {
-				mailboxCtx := ctx
+				loginCtx := fetchCtx
 				if isFollowed || purpose == refreshForQueue {
-					mailboxCtx = stragglerCtx
+					loginCtx = stragglerCtx
 				}
-				switch {
-				case isFollowed && followed.(*follower).fetchNow(mailboxCtx, timeout),
-					!isFollowed && purpose == refreshForQueue && c.waitForFollower(mailboxCtx, mailbox.Address):
+				switch *fetchErr = c.waitForFollower(fetchCtx, loginCtx, mailbox.Address, purpose); {
+				case *fetchErr == nil:
 					isRunning.Store(true)
-				case fetcher.refreshMailbox(mailboxCtx, mailbox, timeout):
-					hasRead.Store(true)
-				default:
+				case fetchCtx.Err() != nil:
 					return
+				default:
+					reader, err := fetcher.refreshMailbox(fetchCtx, loginCtx, mailbox, loginTimeout)
+					if *fetchErr = err; err != nil {
+						return
+					}
+					if hasRead.Store(true); reader != nil {
+						context.AfterFunc(ctx, reader.Close)
+					}
 				}
 				if !mailbox.Draining {
 					stragglerTimer.Reset(failingRelayTimeout)
@@ -102,71 +127,114 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 	if !isRunning.Load() && isSend {
 		c.readAccountRecord(profile.WithSkipList(ctx, fetcher.skipped))
 	}
-	if isRunning.Load() || hasRead.Load() {
+	isOnline := isRunning.Load() || hasRead.Load()
+	if isOnline {
 		c.LogFailure(ctx, "check clock", c.checkExpiryClock(ctx))
-		if !isRunning.Load() {
-			_, err := c.Chat.DeleteExpiredMessages(ctx)
-			c.LogFailure(ctx, "delete expired messages", err)
-		}
+	}
+	if !isRunning.Load() {
+		c.eraseExpiredMessages(ctx)
+	}
+	result.unreadErr = fetcher.findUnreadMail()
+	if result.isComplete = isOnline && result.unreadErr == nil; result.isComplete {
 		c.refreshedAt.Store(new(time.Now()))
 	}
-	return c.Devices.CheckDeviceLinked(ctx)
+	return result, errors.Join(c.Devices.CheckDeviceLinked(ctx), c.Chat.AdoptMemberChanges(ctx))
 }
 
-// waitForFollower reports whether Run has connected to the mailbox of owner and read its backlog,
-// which a second connection would download again.
-func (c *Client) waitForFollower(ctx context.Context, owner profile.Address) bool {
-	ctx, cancel := context.WithTimeout(ctx, backgroundRefreshTimeout)
-	defer cancel()
+// fetchAndAdoptMemberChanges is the step of Run that makes a restored profile call refresh.
+func (c *Client) fetchAndAdoptMemberChanges(ctx context.Context) (time.Time, error) {
+	if views, err := profile.Read(c.Profile, c.Chat.ListMissedMemberChanges); err != nil || len(views) == 0 {
+		return time.Time{}, err
+	}
+	return time.Time{}, c.readBeforeSending(ctx)
+}
+
+// eraseExpiredMessages uses no network, and only logs a failure.
+func (c *Client) eraseExpiredMessages(ctx context.Context) {
+	err := c.Chat.PostponeUnsentExpiries(ctx)
+	if err == nil {
+		_, err = c.Chat.DeleteExpiredMessages(ctx)
+	}
+	c.LogFailure(ctx, "delete expired messages", err)
+}
+
+// waitForFollower returns nil once Run has stored the mail that waits for owner, which a second connection would
+// download again. Only queued work waits for Run to connect, until loginCtx ends.
+func (c *Client) waitForFollower(ctx, loginCtx context.Context, owner profile.Address, purpose refreshPurpose) error {
 	started, isStarted := c.followers.Load(owner)
-	return isStarted && started.(*follower).connectNow(ctx)
+	if !isStarted {
+		return errNotConnected
+	}
+	switch f := started.(*follower); {
+	case f.isOnline.Load():
+		return f.fetchNow(ctx, loginCtx)
+	case f.isConnected.Load() || purpose == refreshForQueue:
+		return f.connectNow(ctx, loginCtx)
+	}
+	return errNotConnected
 }
 
-// refreshMailbox reports whether it has read mailbox to its end within timeout. The connection
-// then stays open until ctx ends.
-func (p *mailboxFetcher) refreshMailbox(ctx context.Context, mailbox store.Mailbox, timeout time.Duration) bool {
+// refreshMailbox stores the mail that mailbox has at the login, which ends with loginCtx or after loginTimeout.
+// The caller closes the returned connection, which is nil if later mail was in transfer.
+func (p *mailboxFetcher) refreshMailbox(ctx, loginCtx context.Context, mailbox store.Mailbox, loginTimeout time.Duration) (*mailboxReader, error) {
 	c := p.client
-	fetchCtx, cancelFetch := context.WithTimeout(profile.WithSkipList(ctx, p.skipped), timeout)
-	defer cancelFetch()
-	loginCtx, cancelLogin := context.WithTimeout(fetchCtx, refreshLoginTimeout)
-	defer cancelLogin()
-	reader, err := p.openMailbox(loginCtx, mailbox)
-	c.LogFailure(ctx, "record relay state", c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
-	if err != nil {
-		return false
+	reader, err := c.fetchMailbox(ctx, mailbox, func(_ context.Context, mailbox store.Mailbox) (*mailboxReader, error) {
+		loginCtx, cancelLogin := context.WithTimeout(loginCtx, loginTimeout)
+		defer cancelLogin()
+		reader, err := p.openMailbox(loginCtx, mailbox)
+		c.LogFailure(ctx, "record relay state", c.Outgoing.RecordRelayResult(ctx, mailbox.Address, err))
+		if err == nil {
+			reader.stopUID = reader.GetLastAssignedUID()
+		}
+		return reader, err
+	})
+	if errors.Is(err, errBacklogRead) {
+		return nil, nil //nolint:nilnil // The connection is optional.
 	}
-	if _, err = c.fetchNewMail(fetchCtx, reader); err != nil {
-		c.LogFailure(fetchCtx, "fetch mail", err)
-		reader.Close()
-		return false
+	if _, isUnread := errors.AsType[unreadError](err); isUnread {
+		if c.LogFailure(ctx, "fetch mail", err); ctx.Err() != nil {
+			err = unreadError{context.Cause(ctx)}
+		}
 	}
-	context.AfterFunc(ctx, reader.Close)
-	return true
+	return reader, err
 }
 
-// readBeforeSending is refresh for work that is queued already. It fails while the device is
-// offline: a submission that began then would succeed, unread, when the network returns.
+// errOffline marks the failure of probeSubmission.
+var errOffline = errors.New("no relay of yours answers")
+
+// readBeforeSending is refresh for work that is queued already. It returns a profile.RelayFailure while mail is unread, and
+// while the device is offline: a submission that began then would succeed, unread, when the network returns.
 func (c *Client) readBeforeSending(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	previous := c.refreshedAt.Load()
-	if err := c.refresh(ctx, refreshForQueue); err != nil || c.refreshedAt.Load() != previous {
-		return err
+	result, err := c.refresh(ctx, refreshForQueue)
+	if err != nil || result.isComplete || result.unreadErr != nil {
+		return cmp.Or(err, result.unreadErr)
 	}
-	if err := c.probeSubmission(ctx); err != nil {
-		return err
-	}
-	// Either the network has just returned, or only IMAP fails, which must stop no mail.
-	return c.refresh(ctx, refreshForQueue)
+	return c.refreshIfOnline(ctx, refreshLoginTimeout)
 }
 
-// probeSubmission fails unless a current relay accepts a connection for submission.
-func (c *Client) probeSubmission(ctx context.Context) error {
+// refreshIfOnline follows a refresh that has reached no mailbox, and has the result of readBeforeSending. If a
+// submission could start within probeTimeout, then the network has just returned, the link is slow, or only IMAP
+// fails, which must stop no mail.
+func (c *Client) refreshIfOnline(ctx context.Context, probeTimeout time.Duration) error {
+	// A login takes a few times as many round trips as the probe.
+	const loginToProbeRatio = 4
+	start := time.Now()
+	if err := c.probeSubmission(ctx, probeTimeout); err != nil {
+		return err
+	}
+	result, err := c.refreshNewMailboxes(ctx, refreshForQueue, refreshLoginTimeout+loginToProbeRatio*time.Since(start), &profile.SkipList{})
+	return cmp.Or(err, result.unreadErr)
+}
+
+// probeSubmission returns errOffline, in a profile.RelayFailure, unless a current relay accepts a connection for submission.
+func (c *Client) probeSubmission(ctx context.Context, timeout time.Duration) error {
 	addresses, err := c.ListAddresses()
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, refreshLoginTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	_, err = hedge.Do(ctx, failingRelayTimeout, addresses, func(ctx context.Context, route profile.Address) (struct{}, error) {
 		connection, err := c.Network.DialMail(ctx, route.Domain(), network.Submission)
@@ -176,7 +244,7 @@ func (c *Client) probeSubmission(ctx context.Context) error {
 		return struct{}{}, err
 	})
 	if err != nil {
-		return profile.RelayFailure{Err: err}
+		return profile.RelayFailure{Err: fmt.Errorf("%w: %w", errOffline, err)}
 	}
 	return nil
 }

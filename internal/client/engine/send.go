@@ -7,29 +7,55 @@ import (
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/chat"
+	"example.org/vostok/internal/client/devices"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/client/store"
 )
 
 // The exported methods of this file are those of package client. Each validates its arguments and calls send.
 
-// send fetches the waiting mail, calls queue, and submits what that has saved. A failure to
+// slowProbeTimeout is as long as a submission waits for its connection, in real time.
+const slowProbeTimeout = 40 * time.Second
+
+// send fetches the waiting mail, calls queue, and submits what that has saved, unless mail is unread. A failure to
 // submit is only logged, because Sync and Run make up for it.
 func (c *Client) send(ctx context.Context, queue func(context.Context) error) error {
+	return c.sendWith(ctx, queue, c.submitQueued)
+}
+
+// sendWith is send with another function for the submission.
+func (c *Client) sendWith(ctx context.Context, queue, submit func(context.Context) error) error {
+	if deferred, isDeferred := ctx.Value(deferredSubmissionKey{}).(deferredCall); isDeferred {
+		return deferred.save(ctx, c, queue)
+	}
 	// The connections of refresh stay open until ctx ends, and carry the submission.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := c.refresh(ctx, refreshForSend); err != nil {
+	result, err := c.refresh(ctx, refreshForSend)
+	if err != nil {
 		return err
+	}
+	readErr := result.unreadErr
+	if !result.isComplete && readErr == nil {
+		if readErr = errOffline; !c.isRunRetrying() {
+			readErr = c.refreshIfOnline(ctx, sendRefreshTimeout)
+		}
+		if _, isRelayFailure := errors.AsType[profile.RelayFailure](readErr); readErr != nil && !isRelayFailure && !errors.Is(readErr, errOffline) {
+			return readErr
+		}
 	}
 	c.sendCount.Add(1)
 	defer c.sendCount.Add(-1)
-	if err := queue(ctx); err != nil {
+	if err := queue(ctx); err != nil || c.isRunRetrying() {
 		return err
 	}
-	if !c.isRunRetrying() {
-		c.LogFailure(ctx, "submit messages", c.submitQueued(ctx))
+	if errors.Is(readErr, errOffline) { // With the work saved, a slow relay gets as long as a submission would wait.
+		readErr = c.refreshIfOnline(ctx, slowProbeTimeout)
 	}
+	if readErr == nil {
+		readErr = submit(ctx)
+	}
+	c.LogFailure(ctx, "submit messages", readErr)
 	return nil
 }
 
@@ -146,13 +172,11 @@ func (c *Client) Join(ctx context.Context, link string) (types.Invitation, error
 	if err != nil {
 		return types.Invitation{}, err
 	}
-	err = c.send(ctx, func(ctx context.Context) error {
-		if err := c.Store.Update(ctx, func(tx *store.Tx) error { return c.Chat.QueueJoin(tx, join) }); err != nil {
-			return err
-		}
+	err = c.sendWith(ctx, func(ctx context.Context) error {
+		return c.Store.Update(ctx, func(tx *store.Tx) error { return c.Chat.QueueJoin(tx, join) })
+	}, func(ctx context.Context) error {
 		_, err := c.Chat.SubmitHandshakes(ctx)
-		c.LogFailure(ctx, "submit messages", err)
-		return nil
+		return errors.Join(err, c.submitQueued(ctx))
 	})
 	if err != nil {
 		return types.Invitation{}, err
@@ -170,18 +194,25 @@ func (c *Client) RenameGroup(ctx context.Context, id, name string) (types.Group,
 	return c.sendGroupChange(ctx, id, chat.BuildRename(name))
 }
 
-// RemoveGroupMember has the steps of send, and then publishes the end of the invite link over the same connections.
-func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (types.Group, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if err := c.refresh(ctx, refreshForSend); err != nil {
-		return types.Group{}, err
+// RemoveGroupMember also publishes the end of the invite link, over the same connections.
+func (c *Client) RemoveGroupMember(ctx context.Context, id string, member profile.Fingerprint) (changed types.Group, err error) {
+	isPublished := false
+	err = c.sendWith(ctx, func(ctx context.Context) (err error) {
+		if member == c.Fingerprint() {
+			if err := c.Chat.WaitBeforeDeparture(ctx, id); err != nil {
+				return err
+			}
+		}
+		changed, err = c.queueGroupChange(ctx, id, c.Chat.BuildMemberRemoval(member))
+		return err
+	}, func(ctx context.Context) error {
+		defer c.publishInviteEnd(ctx, id)
+		isPublished = true
+		return c.submitQueued(ctx)
+	})
+	if !isPublished && !errors.Is(err, devices.ErrDeviceRemoved) {
+		c.publishInviteEnd(ctx, id)
 	}
-	changed, err := c.queueGroupChange(ctx, id, c.Chat.BuildMemberRemoval(member))
-	if err == nil {
-		c.LogFailure(ctx, "submit messages", c.submitQueued(ctx))
-	}
-	c.publishInviteEnd(ctx, id)
 	return changed, err
 }
 

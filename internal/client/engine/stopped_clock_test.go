@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/knownissue"
 )
 
 // openWithUptime is openWithClockOffset on a system whose uptime stands at uptime.
@@ -48,8 +46,15 @@ func TestUnsentMessageExpiresWhenItsTimeHasPassed(t *testing.T) {
 	bob.expectTexts(hourTimerText)
 }
 
-// The device gets the same input if it was off for 2 hours after the message, which must then expire.
-func TestKnownIssueStoppedClockAndRebootExpireAnUnsentMessage(t *testing.T) {
-	_, bob := queueAndAdvanceClock(t, clock.Uptime{BootID: "b"})
-	knownissue.ExpectFailure(t, slices.Contains(bob.listInbox(), "1"), "inbox = %q, expected the message", bob.listInbox())
+// The device gets the same input if it was off for 2 hours after the message, which must then not be sent.
+func TestStoppedClockAndRebootKeepAnUnsentMessageAsFailed(t *testing.T) {
+	alice, bob := queueAndAdvanceClock(t, clock.Uptime{BootID: "b"})
+	syncInTurn(alice, bob)
+	bob.expectTexts(hourTimerText)
+	alice.expectTexts("1", hourTimerText)
+	alice.expectStates(types.MessageStateSubmitted, types.MessageStateFailed)
+	alice.Clock.Jump(time.Hour)
+	alice.relays.Clock().Jump(time.Hour)
+	syncDevices(alice)
+	require.False(t, alice.hasRowWithText(bob.Fingerprint().String(), "1"))
 }

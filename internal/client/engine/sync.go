@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,14 +25,13 @@ const (
 	// in case it is merely slow.
 	slowRelayInterval = time.Hour
 
-	// sendRefreshTimeout and changeRefreshTimeout limit the fetch that precedes a
-	// message and a change of the account.
-	sendRefreshTimeout   = 2 * time.Second
+	// sendRefreshTimeout limits each request that precedes a message, such as a login.
+	sendRefreshTimeout = 2 * time.Second
+	// changeRefreshTimeout limits the requests that publish the end of an invite link.
 	changeRefreshTimeout = 10 * time.Second
-	// backgroundRefreshTimeout replaces sendRefreshTimeout when no user waits, so that a
-	// backlog is read first.
+	// backgroundRefreshTimeout limits the download of a refresh, whose mailbox then counts as unread.
 	backgroundRefreshTimeout = 10 * time.Minute
-	// refreshLoginTimeout is the part of those that a login may take.
+	// refreshLoginTimeout limits the login of a refresh that precedes no new message.
 	refreshLoginTimeout = 5 * time.Second
 	// sendRefreshInterval lets a series of messages share one fetch.
 	sendRefreshInterval = time.Second
@@ -62,7 +62,9 @@ func (c *Client) Sync(ctx context.Context) error {
 	if _, err := fetcher.syncNewMailboxes(ctx); err != nil {
 		return err
 	}
-	if err := errors.Join(c.checkExpiryClock(ctx), c.DropRelayFailure(ctx, "admit joiners", c.admitJoiners(ctx, c.checkRemoval)), c.Outgoing.Review(ctx)); err != nil {
+	unreadErr := fetcher.findUnreadMail()
+	readChanges := func(ctx context.Context) error { return cmp.Or(c.checkRemoval(ctx), unreadErr) }
+	if err := errors.Join(c.checkExpiryClock(ctx), c.DropRelayFailure(ctx, "admit joiners", c.admitJoiners(ctx, readChanges)), c.Outgoing.Review(ctx)); err != nil {
 		return err
 	}
 	_, moveErr := (&autoMover{Client: c, hasFetched: true}).reconcile(ctx)
@@ -74,26 +76,28 @@ func (c *Client) Sync(ctx context.Context) error {
 	if err := errors.Join(c.DropRelayFailure(ctx, "query deliveries", queryErr), c.Chat.RepeatEarlyEdits(ctx)); err != nil {
 		return err
 	}
-	if err := c.checkRemovalBeforeSubmission(ctx); err != nil {
+	if err := errors.Join(c.checkRemovalBeforeSubmission(ctx), c.Chat.AdoptMemberChanges(ctx)); err != nil {
 		return err
 	}
-	var submitErr error
+	submitErr := unreadErr
 	var submitter sync.WaitGroup
-	submitter.Go(func() { submitErr = c.Outgoing.SubmitOutgoing(ctx) })
+	if unreadErr == nil {
+		submitter.Go(func() { submitErr = c.Outgoing.SubmitOutgoing(ctx) })
+	}
 	reconcileErr := c.reconcileAccount(ctx, true)
 	fetchedCount := len(fetcher.errors)
 	mailboxes, listErr := fetcher.syncNewMailboxes(ctx)
 	submitter.Wait()
 	linkErr := c.Devices.CheckDeviceLinked(ctx) // It may request a comparison.
 	_, siblingErr := c.Siblings.Reconcile(ctx)
-	reconcileErr = errors.Join(reconcileErr, c.DropRelayFailure(ctx, "compare with siblings", siblingErr))
+	reconcileErr = errors.Join(reconcileErr, c.DropRelayFailure(ctx, "compare with siblings", siblingErr), c.Chat.AdoptMemberChanges(ctx))
 	// The lookups may have found new addresses.
 	if hasNewMailbox := len(fetcher.errors) > fetchedCount; fetcher.hasReadCurrentMailbox() && (queryErr == nil || hasNewMailbox) {
 		_, queryErr = c.Outgoing.QueryDeliveries(ctx, outgoing.QueryOptions{IsSurvey: hasNewMailbox})
 		reconcileErr = errors.Join(reconcileErr, c.DropRelayFailure(ctx, "query deliveries", queryErr))
 	}
 	// The steps above may have queued more, or found a relay that works.
-	if submitErr == nil || len(fetcher.errors) > fetchedCount {
+	if unreadErr = fetcher.findUnreadMail(); unreadErr == nil && (submitErr == nil || len(fetcher.errors) > fetchedCount) {
 		submitErr = c.Outgoing.SubmitOutgoing(ctx)
 	}
 
@@ -107,7 +111,7 @@ func (c *Client) Sync(ctx context.Context) error {
 			syncErrors = append(syncErrors, *fetcher.errors[mailbox])
 		}
 	}
-	if slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool { return !mailbox.Draining && *fetcher.errors[mailbox] == nil }) {
+	if unreadErr == nil && slices.ContainsFunc(mailboxes, func(mailbox store.Mailbox) bool { return !mailbox.Draining && *fetcher.errors[mailbox] == nil }) {
 		syncErrors = append(syncErrors, c.Records.AdoptBlocks(ctx))
 	}
 	return errors.Join(syncErrors...)

@@ -24,6 +24,10 @@ const (
 	stateFormat = 1
 )
 
+// logNumberCount is the step between IDs. The remainder of an ID is the number of its log, which tells it from the IDs of
+// other devices' logs. IDs stay below 2^53, for JSON, until the year 2109.
+const logNumberCount = 1 << 11
+
 // maxEventCount bounds the log of a program that never returns, to about 40 MB. Only tests change it.
 var maxEventCount = 100_000
 
@@ -40,7 +44,7 @@ func Enable(tx *store.Tx, now time.Time) error {
 	if _, err := getAcknowledgedID(tx); !errors.Is(err, ErrDisabled) {
 		return err
 	}
-	return putAcknowledgedID(tx, max(now.UnixMilli()-1, 0))
+	return putAcknowledgedID(tx, max(now.UnixMilli()-1, 0)*logNumberCount+max(now.UnixMicro(), 0)%logNumberCount)
 }
 
 // Disable deletes the log.
@@ -72,8 +76,8 @@ func getIDRange(tx *store.Tx) (acknowledgedID, lastID int64, err error) {
 	return acknowledgedID, max(acknowledgedID, lastID), err
 }
 
-// Append stores event, or returns ErrDisabled. Its ID is at least now in Unix milliseconds, so
-// that a profile which is restored from a backup does not assign the IDs of later events again.
+// Append stores event, or returns ErrDisabled. Its ID is at least now in Unix milliseconds times
+// logNumberCount, so that a profile which is restored from a backup does not assign the IDs of later events again.
 func Append(tx *store.Tx, event types.Event, now time.Time) error {
 	_, lastID, err := getIDRange(tx)
 	if err != nil {
@@ -85,7 +89,7 @@ func Append(tx *store.Tx, event types.Event, now time.Time) error {
 			From: message.From, State: message.State, Failure: message.Failure, SentAt: message.SentAt, StoredAt: message.StoredAt,
 		})
 	}
-	if err := writeEvent(max(lastID+1, now.UnixMilli()), event, tx.InsertEvent); err != nil {
+	if err := writeEvent(max(lastID/logNumberCount+1, now.UnixMilli())*logNumberCount+lastID%logNumberCount, event, tx.InsertEvent); err != nil {
 		return err
 	}
 	return dropOldestEvents(tx)
@@ -96,7 +100,7 @@ func writeEvent(id int64, event types.Event, writeRow func(store.LoggedEvent) er
 	if err != nil {
 		return err
 	}
-	return writeRow(store.LoggedEvent{ID: id, Type: jsonform.ToSnakeCase(reflect.TypeOf(event).Name()), Body: body})
+	return writeRow(store.LoggedEvent{ID: id, Type: getTypeName(event), Body: body})
 }
 
 // dropOldestEvents shortens the log to maxEventCount rows. An EventsDropped takes the ID of the
@@ -126,6 +130,11 @@ func List(tx *store.Tx, afterID int64, limit int, completeMessage func(types.Mes
 	case afterID != 0 && afterID < acknowledgedID:
 		return nil, fmt.Errorf("%w: the events after %d, up to %d, were acknowledged or not logged", ErrNotFound, afterID, acknowledgedID)
 	}
+	if afterID != 0 && afterID != acknowledgedID {
+		if err := checkLogNumber(tx, afterID, lastID); err != nil {
+			return nil, err
+		}
+	}
 	rows, err := tx.ListEvents(afterID, limit)
 	if err != nil {
 		return nil, err
@@ -154,8 +163,26 @@ func Acknowledge(tx *store.Tx, id int64) error {
 	case id > lastID:
 		return fmt.Errorf("%w: %d is after the last one, %d", ErrNotFound, id, lastID)
 	}
+	if err := checkLogNumber(tx, id, lastID); err != nil {
+		return err
+	}
 	return errors.Join(tx.DeleteEvents(id), putAcknowledgedID(tx, id))
 }
+
+// checkLogNumber returns ErrNotFound unless id is of the log whose greatest ID is lastID. The IDs of an earlier release
+// have no log number, so those count that are stored, or that an EventsDropped has replaced.
+func checkLogNumber(tx *store.Tx, id, lastID int64) error {
+	if id%logNumberCount == lastID%logNumberCount {
+		return nil
+	}
+	rows, err := tx.ListEvents(id-1, 1)
+	if err != nil || len(rows) > 0 && (rows[0].ID == id || id < lastID/logNumberCount && rows[0].Type == getTypeName(types.EventsDropped{})) {
+		return err
+	}
+	return fmt.Errorf("%w: %d is from another log", ErrNotFound, id)
+}
+
+func getTypeName(event types.Event) string { return jsonform.ToSnakeCase(reflect.TypeOf(event).Name()) }
 
 // FindEventType returns the type that has name in its JSON form.
 func FindEventType(name string) (eventType reflect.Type, found bool) {

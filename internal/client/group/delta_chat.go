@@ -46,6 +46,15 @@ func (v *View) replacesEntry(stored, announced Member, arrivedAt int64) bool {
 	return isFutureOverridden && (hasSeen || v.SentAt > stored.Origin.StoredAt)
 }
 
+// restoreInviter follows the user's addition by view. Delta Chat does not list a message's sender, so nothing else
+// reverses a removal of the sender that the user has stored from an earlier membership.
+func (g *Group) restoreInviter(view *View, self cert.Fingerprint, wasMember bool, origin Origin) {
+	inviter := g.FindMember(view.Sender)
+	if !wasMember && inviter != nil && inviter.Removed && view.HasMember(view.Sender) && inviter.ChangedAt <= g.FindMember(self).ChangedAt {
+		g.mergeMember(Member{Fingerprint: view.Sender, ChangedAt: inviter.ChangedAt + 1, Origin: origin})
+	}
+}
+
 // IsStale reports whether the device has had no message of the group for so long, before the Unix
 // time now, that it may have missed a removal that Delta Chat no longer names.
 func (g *Group) IsStale(now int64) bool {

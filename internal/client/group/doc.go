@@ -40,12 +40,13 @@
 //   - A change from a non-member applies once that sender's addition arrives.
 //   - Changes do not expire, and a change of the members applies even if its author is blocked.
 //
-// Two more rules apply to messages without Vostok-Departures, because Delta Chat dates a change
+// Three more rules apply to messages without Vostok-Departures, because Delta Chat dates a change
 // by its own clock and names a removed member for only 60 days:
 //
 //   - An announced change with a lower timestamp wins if the stored timestamp is later than the
 //     message's arrival. A removal or renaming also wins if References leads to a message as
 //     recent as that timestamp.
+//   - The user's addition reverses an older removal of its sender, whom Delta Chat does not list.
 //   - A device that is added again, or has had no message of the group for 60 days, drops the
 //     old members that the message omits. If it has the message in References, and that is as
 //     old, the group was merely quiet. It then drops only the first members, and those whom

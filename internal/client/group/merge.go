@@ -82,6 +82,7 @@ func (g *Group) Merge(view *View, self cert.Fingerprint, arrivedAt time.Time, is
 	}
 	if g.HasMember(self) {
 		if isNew && !view.IsCausal {
+			g.restoreInviter(view, self, wasMember, origin)
 			g.removeOmittedMembers(view, self, sentAt, wasMember)
 		}
 		g.UpdatedAt = max(g.UpdatedAt, sentAt)

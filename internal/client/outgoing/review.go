@@ -192,6 +192,8 @@ func (r *reviewer) updateState(message *store.Message) error {
 	}
 	hasFailed := failedCount > 0 && failedCount == summary.Count
 	switch {
+	case hasFailed && message.Details.MayHaveExpired:
+		message.State, message.Failure = types.MessageStateFailed, "its timer may have ended before it could be sent; send it again if it is still current"
 	case hasFailed:
 		message.State, message.Failure = types.MessageStateFailed, cmp.Or(summary.Failure, "the recipient is blocked or has left, or the message was deleted")
 	case summary.QueuedCount > 0 || message.From == "":
@@ -205,7 +207,10 @@ func (r *reviewer) updateState(message *store.Message) error {
 	if message.From == "" && summary.Count > 0 && summary.CancelledCount == summary.Count {
 		err = r.publishCancellation(*message)
 	} else if summary.ClosedCount > 0 && summary.ClosedCount+summary.CancelledCount == summary.Count {
-		err = r.tx.DeleteDeliveries(message.ID)
+		if summary.CancelledCount > 0 {
+			err = chat.DropUnsentRecipients(r.tx, message.ID)
+		}
+		err = errors.Join(err, r.tx.DeleteDeliveries(message.ID))
 	}
 	if err != nil || message.State == previous.State && message.Failure == previous.Failure {
 		return err

@@ -37,7 +37,7 @@ type history struct {
 	Contacts []outgoing.SyncedContact `json:"contacts,omitempty"`
 	Groups   []*group.Group           `json:"groups,omitempty"`
 	Messages []historyMessage         `json:"messages,omitempty"`
-	// Timers has the timers of Groups that are on, by ID, and those of Contacts that were ever deleted, by fingerprint.
+	// Timers is by chat. It has those of Groups that are on, of Contacts that were ever deleted, and of the chats of deleted Messages.
 	Timers map[string]store.Timer `json:"timers,omitempty"`
 	// Revisions are messages, without their files, that the sibling has in another state.
 	Revisions []historyMessage `json:"revisions,omitempty"`
@@ -174,7 +174,9 @@ func (h *history) addEntry(tx *store.Tx, added entry, now time.Time) (bool, erro
 	if !row.IsDeleted(now) {
 		message.Kind, message.Text, message.Details, message.Target, message.ExpiresAt = row.Kind, row.Text, row.Details, row.Target, row.ExpiresAt
 		message.StoredAt = row.StoredAt
-		size += len(row.Text)
+		size += len(row.Text) + 2*len(row.Details.Recipients)
+	} else if h.Timers[row.GetChat()], err = tx.GetTimer(row.GetChat()); err != nil { // The message may have announced the timer.
+		return false, err
 	}
 	if added.isKnownToSibling {
 		message.Details.Attachments = nil
@@ -325,7 +327,7 @@ func (s *Service) applyHistory(tx *store.Tx, incoming *chat.IncomingMail, attach
 			return err
 		}
 	}
-	if err := s.Chat.MergeContactTimers(tx, received.Timers); err != nil {
+	if err := s.Chat.MergeSiblingTimers(tx, received.Timers); err != nil {
 		return err
 	}
 	if received.HasMore {

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"encoding/json"
+	"strconv"
 	"strings"
 	"time"
 
@@ -111,6 +112,8 @@ type MessageDetails struct {
 	IsErasedWithContact bool `json:"erased_with_contact,omitempty"`
 	// IsExpiryPostponed means that ExpiresAt has followed a correction of the device's clock.
 	IsExpiryPostponed bool `json:"expiry_postponed,omitempty"`
+	// MayHaveExpired marks an unsent message whose age no clock could tell. It is kept, but never sent.
+	MayHaveExpired bool `json:"may_have_expired,omitempty"`
 	// SendDeadline is when a sibling's message expires on the device that wrote it, by the relay's clock.
 	SendDeadline time.Time `json:"send_deadline,omitzero"`
 	// UptimeAtExpiry is ExpiresAt by the uptime of the system that queued the message.
@@ -123,6 +126,8 @@ type MessageDetails struct {
 	// message carries, unless GossipsAll is set.
 	Gossip     []cert.Fingerprint `json:"gossip,omitempty"`
 	GossipsAll bool               `json:"gossips_all,omitempty"`
+	// Recipients has the start of each recipient's fingerprint, for an outgoing group message that the user sees.
+	Recipients []byte `json:"recipients,omitempty"`
 	// GroupState is the group at the writing of an outgoing notice of a removal.
 	GroupState *group.Group `json:"group_state,omitempty"`
 }
@@ -160,6 +165,32 @@ func newMessageDecoder() func(rowScanner) (Message, error) {
 	}
 }
 
+// minMessageIDStateName holds the least ID of the next message, as a decimal number.
+const minMessageIDStateName = "min_message_id"
+
+// selectSkippedID gives that ID if it is unused, and otherwise NULL, for the one after the greatest.
+const selectSkippedID = "(SELECT CAST(value AS INTEGER) FROM state WHERE name = '" + minMessageIDStateName +
+	"' AND CAST(value AS INTEGER) > (SELECT coalesce(max(id), 0) FROM messages))"
+
+// SkipMessageIDs makes a copy of a profile assign none of the IDs that the original, or an earlier restore of
+// the copy, may have assigned by now. The profile has existed since createdAt.
+func (tx *Tx) SkipMessageIDs(createdAt, now time.Time) error {
+	// No profile stores one message per minIDInterval for long. minSkipCount covers bursts and wrong clocks.
+	const minIDInterval, minSkipCount = 10 * time.Millisecond, 1_000_000
+	lastID, idErr := tx.GetLastMessageID()
+	last, found, err := tx.GetMessage(lastID)
+	if err := cmp.Or(idErr, err); err != nil {
+		return err
+	}
+	if found {
+		createdAt = last.StoredAt
+	}
+	nextID := lastID + minSkipCount + int64(max(now.Sub(createdAt), 0)/minIDInterval)
+	// The first ID of a search block completes the previous block.
+	nextID = (nextID/searchBlockSize + 1) * searchBlockSize
+	return tx.PutState(minMessageIDStateName, State{Format: 1, Value: strconv.AppendInt(nil, nextID, 10)})
+}
+
 // InsertMessage stores message and returns its ID. If a message with the same
 // deduplication key exists, it changes nothing and returns inserted = false.
 func (tx *Tx) InsertMessage(message Message) (id int64, inserted bool, err error) {
@@ -171,7 +202,7 @@ func (tx *Tx) InsertMessage(message Message) (id int64, inserted bool, err error
 		return 0, false, err
 	}
 	id, inserted, err = getRow(tx, decodeColumn[int64],
-		"INSERT INTO messages ("+messageColumns+") VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING RETURNING id",
+		"INSERT INTO messages (id, "+messageColumns+") VALUES ("+selectSkippedID+", ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO NOTHING RETURNING id",
 		message.Contact.String(), message.Outgoing, message.MessageID, string(message.State), message.Failure,
 		message.From.String(), encodeTime(message.SentAt), encodeTime(message.StoredAt), message.Text, message.Group, details,
 		int(message.Kind), message.Target, cmp.Or(encodeTime(message.SortAt), encodeTime(message.StoredAt)), encodeTime(message.ExpiresAt))

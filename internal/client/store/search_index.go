@@ -98,7 +98,12 @@ func (tx *Tx) appendSearchBlocks() error {
 	if err := errors.Join(countErr, err); err != nil {
 		return err
 	}
-	for index := blockCount; index < lastMessageID/searchBlockSize; index++ {
+	for index := blockCount; ; index++ {
+		// SkipMessageIDs leaves blocks without a message, which get no row.
+		nextID, _, err := getRow(tx, decodeColumn[int64], "SELECT coalesce(min(id), ?) FROM messages WHERE id >= ?", lastMessageID, index*searchBlockSize)
+		if index = max(index, nextID/searchBlockSize); err != nil || index >= lastMessageID/searchBlockSize {
+			return err
+		}
 		block := &searchBlock{index, math.MaxInt64, math.MinInt64, make([][]byte, searchBlockSize)}
 		firstID, lastID := block.getIDRange()
 		if err := block.readEntries(tx, firstID, lastID); err != nil {
@@ -108,7 +113,6 @@ func (tx *Tx) appendSearchBlocks() error {
 			return err
 		}
 	}
-	return nil
 }
 
 // scheduleReindex must accompany the insertion of a row, and each change of its text, files, kind or sort_at.
