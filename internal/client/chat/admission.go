@@ -19,8 +19,8 @@ const (
 	maxAdmissionCount = 2 * MaxGroupMembers
 )
 
-// admission is a valid request to join a group. It waits until the rest of the mail is read,
-// which may withdraw its link.
+// admission is a valid request to join a group or to become a contact. It waits until the rest of the mail and
+// the account record are read, which may withdraw its link.
 type admission struct {
 	Token  string              `json:"token"`
 	Joiner profile.Fingerprint `json:"joiner"`
@@ -64,7 +64,7 @@ func HasAdmissions(tx *store.Tx) (bool, error) {
 	return isDue, err
 }
 
-// AdmitJoiners answers the queued requests to join a group. The caller first applies the waiting mail.
+// AdmitJoiners answers the queued requests to join. The caller first applies the waiting mail.
 func (c *Service) AdmitJoiners(ctx context.Context) error {
 	return c.Store.Update(ctx, func(tx *store.Tx) error {
 		queued, err := listAdmissions(tx)
@@ -99,15 +99,18 @@ func (c *Service) admitMember(tx *store.Tx, request *admission) error {
 	if used == nil {
 		return err
 	}
-	state, found, err := tx.GetGroup(used.Group)
-	if err != nil || !found || !state.HasMember(c.Fingerprint()) {
-		return err
-	}
 	isBlocked, err := loadBlockPredicate(tx)
 	if err != nil {
 		return err
 	}
 	if joiner, _, err := tx.GetContact(request.Joiner); err != nil || isBlocked(joiner) {
+		return err
+	}
+	if used.Group == "" {
+		return c.queueStep(tx, request.Joiner, map[string]string{headerStep: stepContactAdded})
+	}
+	state, found, err := tx.GetGroup(used.Group)
+	if err != nil || !found || !state.HasMember(c.Fingerprint()) {
 		return err
 	}
 	switch entry := state.FindMember(request.Joiner); {

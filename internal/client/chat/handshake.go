@@ -98,9 +98,6 @@ func (c *Service) applyStep(tx *store.Tx, incoming *IncomingMail) error {
 		if used == nil {
 			return err
 		}
-		if used.Group == "" {
-			return c.queueStep(tx, sender, map[string]string{headerStep: stepContactAdded})
-		}
 		return queueAdmission(tx, admission{Token: used.Token, Joiner: sender, RequestedAt: c.getArrivalTime(incoming)})
 	}
 	handshakes, err := tx.ListHandshakes()

@@ -206,3 +206,15 @@ func TestLookupAfterARestoreIsRepeatedUntilTheRecordRelaysAnswer(t *testing.T) {
 		return alice.listContactAddresses(bob)[0].Domain() == relays.Domain(2)
 	})
 }
+
+// The writer has the user's key, and so needs no answer before the request to join.
+func TestLinkThatAnUninformedSiblingAcceptsRevealsNoHiddenAddress(t *testing.T) {
+	m := startHiddenMove(t)
+	link, err := m.phone.GetInviteLink("")
+	require.NoError(t, err)
+	m.retireLocator()
+	_, err = m.writer.Join(t.Context(), link)
+	require.NoError(t, err)
+	syncInTurn(m.writer, m.phone, m.laptop, m.phone)
+	m.expectUpdate(m.phone, false)
+}

@@ -19,7 +19,7 @@ func (c *Client) syncChat(ctx context.Context) error {
 	return errors.Join(verifyErr, expiryErr, handshakeErr)
 }
 
-// admitJoiners answers the queued requests to join a group. If there are any, it first calls readChanges,
+// admitJoiners answers the queued requests to join. If there are any, it first calls readChanges,
 // whose result may withdraw their links.
 func (c *Client) admitJoiners(ctx context.Context, readChanges func(context.Context) error) error {
 	if hasWork, err := profile.Read(c.Profile, chat.HasAdmissions); err != nil || !hasWork {
