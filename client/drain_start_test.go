@@ -3,6 +3,8 @@ package client_test
 import (
 	"errors"
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,6 +25,7 @@ func (d *recordingDevice) requireSavedUntilSync(oldLogin api.Credentials, endFau
 	require.NoError(f.t, err)
 	require.Equal(f.t, client.ChangeStateSaved, status.State)
 	require.Contains(f.t, status.Problem, "has not been told to forward")
+	require.Equal(f.t, client.ChangeStateSaved, d.announcedState)
 
 	endFault()
 	d.requireSync()
@@ -30,6 +33,7 @@ func (d *recordingDevice) requireSavedUntilSync(oldLogin api.Credentials, endFau
 	require.NoError(f.t, err)
 	require.Equal(f.t, result.Addresses, drain.ForwardTo)
 	require.Equal(f.t, client.ChangeStateServed, d.requireStatus().State)
+	require.Equal(f.t, client.ChangeStateServed, d.announcedState)
 }
 
 // The relay has no order key for a password that drainorder.IsGeneratedPassword rejects.
@@ -86,4 +90,29 @@ func TestChangeIsSavedInEveryStageUntilARecordRelayHasItsLocator(t *testing.T) {
 	_, err = mover.WaitUntilServed(t.Context(), nil)
 	require.NoError(t, err)
 	require.Equal(t, client.ChangeStateServed, mover.requireStatus().State)
+}
+
+func TestMoveOffADeadRelaySubmitsTheWaitingMessages(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover := f.createUser(0)
+	contact := f.createContactOf(mover, 1)
+	f.Stop(0)
+	message, err := mover.Send(t.Context(), contact.Fingerprint(), "hello")
+	require.NoError(t, err)
+	require.Equal(t, client.MessageStateQueued, message.State)
+	f.requireQueued(mover.Move(t.Context(), f.Domain(1), client.MoveOptions{}))
+	require.Equal(t, 1, mover.submissionCount)
+}
+
+func TestStatusAsksNoFailedRelayForTheAccountRecord(t *testing.T) {
+	f := startMoveFixture(t, 5)
+	user := f.createUser(0)
+	f.linkSibling(user)
+	user.requireSync()
+	f.Stop(0)
+	user.takeRequests()
+	user.requireStatus()
+	requests := user.takeRequests()
+	require.NotContains(t, requests, f.Domain(0)+" POST "+strings.TrimPrefix(api.PathRecordExchange, api.PathPrefix+"/"))
+	require.True(t, slices.ContainsFunc(requests, func(request string) bool { return strings.HasSuffix(request, "GET records") }), requests)
 }

@@ -49,6 +49,8 @@ type recordingDevice struct {
 	updates  int
 	// submissionCount is the number of MessageSubmitted events.
 	submissionCount int
+	// announcedState is that of the last AnnouncementChanged event.
+	announcedState client.ChangeState
 	// intercept, if set, replaces the round trip of each API request.
 	intercept func(request *http.Request, next http.RoundTripper) (*http.Response, error)
 	next      http.RoundTripper
@@ -95,6 +97,11 @@ func (d *recordingDevice) recordEvent(event client.Event) {
 	if _, isSubmission := event.(client.MessageSubmitted); isSubmission {
 		d.mutex.Lock()
 		d.submissionCount++
+		d.mutex.Unlock()
+	}
+	if changed, isChange := event.(client.AnnouncementChanged); isChange {
+		d.mutex.Lock()
+		d.announcedState = changed.State
 		d.mutex.Unlock()
 	}
 	if fetched, ok := event.(client.MessageFetched); ok && isUpdateMail(fetched.Raw) {

@@ -1,6 +1,7 @@
 package account
 
 import (
+	cryptorand "crypto/rand"
 	"math/rand/v2"
 	"testing"
 
@@ -23,6 +24,11 @@ func newStateWithSummary(t *testing.T, undeliveredCount int) *State {
 
 func TestChangesFitTheRecordWhateverTheSizeOfTheSummary(t *testing.T) {
 	state := newStateWithSummary(t, record.MaxPlaintextSize/4)
+	for range record.MaxPlaintextSize / 10 {
+		id, err := NewID(cryptorand.Reader)
+		require.NoError(t, err)
+		state.PutDrainStart("a@one.test", id, DrainStart{})
+	}
 	compressed, err := state.MarshalCompressed()
 	require.NoError(t, err)
 	require.LessOrEqual(t, len(compressed), record.MaxPlaintextSize)

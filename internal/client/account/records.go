@@ -111,14 +111,14 @@ func (s *State) HasLinkedSiblings(own api.ID) bool {
 
 // MarshalCompressed returns the content of the account record: the output of
 // Marshal, compressed with DEFLATE so that MaxChanges changes fit. If that exceeds a record, it
-// leaves out Release, whose loss costs at most repeated updates.
+// leaves out Release, whose loss costs at most repeated updates, and DrainStarts, whose loss costs requests.
 func (s *State) MarshalCompressed() ([]byte, error) {
 	compressed, err := s.compress()
 	if err != nil || len(compressed) <= record.MaxPlaintextSize {
 		return compressed, err
 	}
 	reduced := s.Clone()
-	reduced.Release = Release{}
+	reduced.Release, reduced.DrainStarts = Release{}, nil
 	return reduced.compress()
 }
 

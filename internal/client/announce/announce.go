@@ -92,6 +92,8 @@ type Progress struct {
 	// Stage is how far StageVersion has come; see [Account.GetStage].
 	Stage        Stage  `json:"stage,omitempty"`
 	StageVersion uint32 `json:"stage_version,omitempty"`
+	// HasOutstandingWork means that the events report StageSaved instead of a later stage.
+	HasOutstandingWork bool `json:"has_outstanding_work,omitempty"`
 	// OwnChange is the last change of the list that this device has begun to save.
 	OwnChange api.ID `json:"own_change,omitempty"`
 	// Proposal is that change from before its first request until the state has it. A locator may name its address.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/vostok/client/types"
+	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/chat"
 	"example.org/vostok/internal/client/contacts"
 	"example.org/vostok/internal/client/devices"
@@ -67,7 +68,7 @@ type Client struct {
 // newClient connects the services of a Client that has no store yet.
 func newClient(options types.Options) *Client {
 	c := &Client{Profile: profile.New(options)}
-	c.Records = &records.Service{Profile: c.Profile}
+	c.Records = &records.Service{Profile: c.Profile, HasOutstandingWork: func(a *announce.Account) bool { return len(c.listOutstandingWork(a)) > 0 }}
 	c.Contacts = &contacts.Service{Profile: c.Profile, Records: c.Records}
 	c.Chat = &chat.Service{Profile: c.Profile, Contacts: c.Contacts, Records: c.Records}
 	c.Outgoing = &outgoing.Service{Profile: c.Profile, Contacts: c.Contacts, Chat: c.Chat, Records: c.Records}

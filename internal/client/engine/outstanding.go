@@ -9,6 +9,8 @@ import (
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/drains"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 )
 
 // outstandingWork is a part of a change, other than its updates, that needs a device online.
@@ -68,7 +70,7 @@ func (c *Client) retryOutstandingWork(ctx context.Context, force bool) ([]outsta
 }
 
 // confirmResult makes the result of a change say that the device may go offline only if no work is
-// outstanding. It repeats a failed request once.
+// outstanding, and no message has waited for a relay that works. It repeats a failed request once.
 func (c *Client) confirmResult(ctx context.Context, result types.ChangeResult) types.ChangeResult {
 	if result.State != types.ChangeStateQueued {
 		return result
@@ -78,8 +80,27 @@ func (c *Client) confirmResult(ctx context.Context, result types.ChangeResult) t
 		result.State, result.Problem = types.ChangeStateSaved, work[0].problem
 	case err != nil:
 		result.State, result.Problem = types.ChangeStateSaved, err.Error()
+	default:
+		if err := c.submitWaitingMessages(ctx); err != nil {
+			result.State, result.Problem = types.ChangeStateSaved, err.Error()
+		}
 	}
 	return result
+}
+
+// submitWaitingMessages returns an error if a message stays without its first submission. It leaves that to Run.
+func (c *Client) submitWaitingMessages(ctx context.Context) error {
+	isWaiting, err := profile.Read(c.Profile, (*store.Tx).HasNewMessages)
+	if err != nil || !isWaiting || c.isRunning() {
+		return err
+	}
+	if err := c.send(ctx, func(context.Context) error { return nil }); err != nil {
+		return err
+	}
+	if isWaiting, err = profile.Read(c.Profile, (*store.Tx).HasNewMessages); isWaiting {
+		return errors.New("some of your messages have not left this device")
+	}
+	return err
 }
 
 // confirmSiblingRequests retries the outstanding work of a change in stage, which a sibling may have

@@ -186,7 +186,13 @@ func (c *Client) adoptSiblingMove(ctx context.Context, status types.Status) bool
 	if hasSiblings, err := profile.Read(c.Profile, c.Records.HasLinkedSiblings); err != nil || !hasSiblings {
 		return false
 	}
-	c.LogFailure(ctx, "read account record", c.Moves.MergeAccountRecord(ctx))
+	skipped := &profile.SkipList{} // The status has waited for those relays already.
+	for _, relay := range status.Relays {
+		if relay.Problem != "" {
+			skipped.Add(relay.Address.Domain())
+		}
+	}
+	c.LogFailure(ctx, "read account record", c.Moves.MergeAccountRecord(profile.WithSkipList(ctx, skipped)))
 	a, err := c.Records.ReadAccount()
 	return err == nil && a.State.Version() != status.Version
 }

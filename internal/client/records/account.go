@@ -32,7 +32,7 @@ type StoredAccount struct {
 	encodedState, encodedProgress []byte
 	version                       uint32
 	mailboxes                     []announce.Mailbox
-	stage                         announce.Stage
+	stage, reportedStage          announce.Stage
 	devices                       []account.Device
 	changes                       []account.Change
 }
@@ -54,7 +54,7 @@ func LoadAccount(tx *store.Tx) (*StoredAccount, error) {
 		return nil, fmt.Errorf("decode account progress: %w", err)
 	}
 	stored.version, stored.mailboxes = stored.State.Version(), stored.ListMailboxes()
-	stored.stage = stored.GetStage()
+	stored.stage, stored.reportedStage = stored.GetStage(), getReportedStage(&stored.Account)
 	stored.devices, stored.changes = slices.Clone(stored.State.Devices), slices.Clone(stored.State.Changes)
 	return &stored, nil
 }
@@ -65,6 +65,8 @@ func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
 	if _, err := expireDrains(tx, &stored.Account, c.GetCorrectedTime(&stored.Account)); err != nil {
 		return err
 	}
+	stage := stored.GetStage()
+	stored.Progress.HasOutstandingWork = stage != announce.StageSaved && c.HasOutstandingWork != nil && c.HasOutstandingWork(&stored.Account)
 	encodedState, stateErr := stored.State.Marshal()
 	encodedProgress, progressErr := json.Marshal(stored.Progress)
 	if err := errors.Join(stateErr, progressErr); err != nil {
@@ -85,12 +87,21 @@ func (c *Service) SaveAccount(tx *store.Tx, stored *StoredAccount) error {
 			return err
 		}
 	}
-	if stage := stored.GetStage(); stage != announce.StageUnchanged && (stage != stored.stage || version != stored.version) {
+	if stage != announce.StageUnchanged && (stage != stored.stage || version != stored.version) {
 		tx.NotifyWatcher()
-		c.EmitOnCommit(tx, types.AnnouncementChanged{Version: version, State: types.ChangeState(stage), IsFromOtherDevice: stored.hasAdoptedAddresses()})
+	}
+	if reported := getReportedStage(&stored.Account); reported != announce.StageUnchanged && (reported != stored.reportedStage || version != stored.version) {
+		c.EmitOnCommit(tx, types.AnnouncementChanged{Version: version, State: types.ChangeState(reported), IsFromOtherDevice: stored.hasAdoptedAddresses()})
 	}
 	c.emitReplacements(tx, stored)
 	return nil
+}
+
+func getReportedStage(a *announce.Account) announce.Stage {
+	if a.Progress.HasOutstandingWork {
+		return announce.StageSaved
+	}
+	return a.GetStage()
 }
 
 // hasAdoptedAddresses reports whether another device's manual change has altered the list since LoadAccount.

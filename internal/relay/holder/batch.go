@@ -285,8 +285,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, room *roomReservation, 
 	if t.isDirty, err = s.refreshUpload(reader, u, t.known, now); err != nil || now.Before(u.getDueTime()) {
 		return err
 	}
-	// Beyond maxExceptions, the addresses to poll are unknown.
-	if t.entry.shouldRetry.Swap(false) || len(u.exceptions) == maxExceptions && slices.ContainsFunc(u.listDeferred(), func(polled polledRecipient) bool { return !polled.isRefused }) {
+	if t.entry.shouldRetry.Swap(false) {
 		t.isDirty = u.shortenBackoff() || t.isDirty
 	}
 	u.needsReport = u.needsReport || t.memory.hasUnusedClaim

@@ -21,8 +21,11 @@ import (
 // These bound the text that destinations can make the relay store for one upload.
 const (
 	maxReasonBytes = 200
-	maxExceptions  = 2048
+	maxReasons     = 2048
 )
+
+// omittedReason replaces the text of each failure after the first maxReasons.
+const omittedReason = "not accepted"
 
 // identifier names one upload on this relay.
 type identifier struct {
@@ -329,9 +332,10 @@ func (u *upload) applyProgress(ticket queue.Ticket, progress *queue.Progress, li
 			if u.exceptions == nil {
 				u.exceptions = map[release.Tag]api.UndeliveredRecipient{}
 			}
-			if target.retryAt = retryAt; len(u.exceptions) < maxExceptions {
-				u.exceptions[held.getDeliveryTag()] = failure
+			if known := u.exceptions[held.getDeliveryTag()]; len(u.exceptions) >= maxReasons && (known.Reason == "" || known.Reason == omittedReason) {
+				failure.Reason = omittedReason
 			}
+			target.retryAt, u.exceptions[held.getDeliveryTag()] = retryAt, failure
 		}
 		if len(delivered)-deliveredCount == len(target.recipients) && len(u.exceptions) == 0 {
 			target.recipients = nil // This spares applyEvidence a search for each.

@@ -3,6 +3,7 @@ package holder
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/relay/envelope"
@@ -77,5 +79,29 @@ func TestUntriedRecipientStaysReadyWithoutAnException(t *testing.T) {
 	u.applyProgress(ticket, &queue.Progress{Exceptions: results}, modelTimers, modelStart)
 	if isReady := u.hasReady(func(string) bool { return true }, modelStart); len(u.exceptions) > 0 || !isReady {
 		t.Errorf("the exceptions are %v and hasReady is %t, expected none and true", u.exceptions, isReady)
+	}
+}
+
+// A device waits for each held recipient without an exception.
+func TestEveryFailedRecipientHasAnException(t *testing.T) {
+	u, ticket := newModelUpload(t, 1, 2, modelStart), queue.Ticket{Epoch: 1, Sequence: 1}
+	var stored api.Group
+	results := map[address.Address]envelope.Result{}
+	for index := range maxReasons + 10 {
+		mailbox := address.Address(fmt.Sprintf("user%d@d0.test", index))
+		stored.Recipients = append(stored.Recipients, api.TaggedRecipient{Address: mailbox, Tag: release.Tag(index + 1)})
+		results[mailbox] = envelope.NewResult(450, "no such mailbox")
+	}
+	u.groups = []group{newGroup(1, stored)}
+	for range 2 {
+		for target := range u.iterateDestinations {
+			target.ticket = ticket
+		}
+		u.applyProgress(ticket, &queue.Progress{Exceptions: results}, modelTimers, modelStart)
+		counts := map[string]int{}
+		for _, failure := range u.exceptions {
+			counts[failure.Reason]++
+		}
+		require.Equal(t, map[string]int{"no such mailbox": maxReasons, omittedReason: 10}, counts)
 	}
 }
