@@ -26,7 +26,7 @@
 //     device has. An override omits what an earlier target has confirmed (override_replay.go).
 //   - An override retires no address that is in use, and its end undoes no removal (override.go).
 //   - At most 1,024 messages or 64 MiB are queued per target. The rest waits in the mailbox,
-//     and delays no other target. Each copy beyond the first counts against
+//     and delays no other target, until the drain's end queues all of it. Each copy beyond the first counts against
 //     limits.recipients_per_hour.
 //   - A full mailbox deletes the oldest mail that a reachable target or every linked device
 //     has. Imported and uploaded mail is deleted only if the apps have it, and until then it
@@ -35,6 +35,8 @@
 //     doubling intervals from 5 minutes to a day; after a refused update, it resends all
 //     updates. The author is not told, since that would reveal the new address.
 //   - A target's bounce counts as a refusal of the chat whose Message-ID it names.
+//   - A forward that the target has stored only with another author counts as delivered. If the
+//     cause was a failing name server, the original is sent again at those intervals.
 //   - If a target's mark (package queue) shows that it has lost forwarded chat, the chat goes
 //     out again. No retry includes mail that every linked device has.
 //   - No address is retired within 6 hours of a start, so that mail which waited during an

@@ -39,6 +39,7 @@ type Queue interface {
 	HandleResults(kind queue.Kind, handler queue.ResultHandler)
 	GetDestination(domain string) queue.Destination
 	HasLost(domain string, firstSequence, lastSequence uint64) bool
+	CancelForwards(tx *store.Tx, owner address.Address, domain string) error
 	SetBanned(tx *store.Tx, owner address.Address, isBanned bool)
 }
 

@@ -29,7 +29,7 @@ func (s *Service) Override(ctx context.Context, owner address.Address, forwardTo
 			return err
 		}
 		return s.modifyState(tx, owner, func(current *state) error {
-			if err := s.applyOverride(tx, current, forwardTo, time.Time{}); err != nil {
+			if err := errors.Join(s.cancelRemovedTargets(tx, current, forwardTo), s.applyOverride(tx, current, forwardTo, time.Time{})); err != nil {
 				return err
 			}
 			status, err = s.describeState(tx, current)
@@ -37,6 +37,17 @@ func (s *Service) Override(ctx context.Context, owner address.Address, forwardTo
 		})
 	})
 	return status, err
+}
+
+// cancelRemovedTargets keeps the queued mail of current from the targets that forwardTo lacks. A
+// target that stays on the same relay gets its mail again; see recordOutcomes.
+func (s *Service) cancelRemovedTargets(tx *store.Tx, current *state, forwardTo []address.Address) (err error) {
+	for _, entry := range current.targets {
+		if entry.pendingCount > 0 && !slices.Contains(forwardTo, entry.address) {
+			err = errors.Join(err, s.options.Queue.CancelForwards(tx, current.owner, entry.address.Domain()))
+		}
+	}
+	return err
 }
 
 func (s *Service) prepareOverride(tx *store.Tx, owner address.Address, forwardTo []address.Address) error {
