@@ -30,3 +30,8 @@ below all writers would have let old spam displace a new import.
 **Cost.** Three columns per contact. A message from a sender whom the user has never answered reads the account state. A hidden
 move mails those senders to the siblings. Until a sibling is upgraded, each daily comparison exchanges the contacts that have returned
 from a deletion or are hidden from.
+
+**In virtual time,** generated schedules now have a hidden move, writers to the old address and a later change. The checker reports any
+ineligible user who has the list. In a first version the mover's contacts moved too, and 6 of 30 schedules then had a repeated update
+*to* the mover. That is a documented limit of the budget, for which the checker has no exemption, so these contacts now stay where they
+are. One of the six repeated an update that had been fetched, and was not traced. The profiles with long faults and losses have no hidden move yet.

@@ -92,14 +92,14 @@ func (u *user) isForged(list signedList) bool {
 	return (isAudited || len(u.signed) == 0) && !slices.ContainsFunc(u.signed, func(own signedList) bool { return own.version > list.version })
 }
 
-// checkHiddenList reports a blocked contact who has learned a list that retired the locator.
+// checkHiddenList reports an ineligible user who has learned a list that retired the locator.
 func (c *Checker) checkHiddenList(holder *device, peer *user, stored signedList) {
 	if !slices.ContainsFunc(peer.lists[1:], func(list *ownList) bool {
 		return list.flags&history.RetiresLocator != 0 && list.version <= stored.version
 	}) {
 		return
 	}
-	if eligibility, _ := c.plan.GetEligibility(peer.index, holder.owner.index); eligibility == Ineligible && c.plan.IsBlocked(peer.index, holder.owner.index) {
-		c.reportViolation(&c.summary.Promises.Privacy, "%v is blocked, but learned version %d of %v after the locator was retired", holder, stored.version, peer)
+	if eligibility, _ := c.plan.GetEligibility(peer.index, holder.owner.index); eligibility == Ineligible {
+		c.reportViolation(&c.summary.Promises.Privacy, "%v is not eligible, but learned version %d of %v after the locator was retired", holder, stored.version, peer)
 	}
 }

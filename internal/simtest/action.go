@@ -82,7 +82,7 @@ func (d *device) changeList(run *deviceRun, step schedule.Line) (isUnfinished bo
 	var result client.ChangeResult
 	d.changeLock <- struct{}{}
 	defer func() { <-d.changeLock }()
-	finish := d.recordChangeRequest(run, step)
+	finish, start := d.recordChangeRequest(run, step), d.world.getElapsed()
 	switch step.Verb {
 	case "move":
 		result, err = run.client.Move(run.ctx, domain, client.MoveOptions{
@@ -99,7 +99,9 @@ func (d *device) changeList(run *deviceRun, step schedule.Line) (isUnfinished bo
 			err = errors.Join(err, fmt.Errorf("%s has no address on %s", d.name, domain))
 		}
 	}
-	finish(result)
+	if finish(result); step.HasOption("retire_locator") {
+		d.recordRetirement(start, err == nil && run.process.isRunning())
+	}
 	return result.State == client.ChangeStateSaved, err
 }
 

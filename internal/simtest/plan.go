@@ -39,7 +39,7 @@ func newPlan(w *World, events []history.Event) *plan {
 		p.addDeclaration(declaration)
 	}
 	initiallyEligible := maps.Clone(p.eligibleSince)
-	sentTimes := map[uint64]time.Duration{}
+	sentTimes, isAmbiguous := map[uint64]time.Duration{}, map[pair]bool{}
 	for _, event := range events {
 		relation := pair{event.User, event.Peer}
 		switch event.Kind {
@@ -48,10 +48,16 @@ func newPlan(w *World, events []history.Event) *plan {
 			p.recordSeenTime(relation, event.At)
 		case history.ChatStored:
 			// Mail that waits in the mailbox counts, because a change fetches it first.
-			if sent, isKnown := sentTimes[event.Message]; isKnown && !slices.ContainsFunc(events, isFault) {
+			sent, isKnown := sentTimes[event.Message]
+			if isKnown && !slices.ContainsFunc(events, isFault) {
 				event.At = min(event.At, sent+deliveryTime)
 			}
-			p.recordSeenTime(relation, event.At)
+			switch retired, found := w.retirements[event.User]; {
+			case !found || event.At < retired.start:
+				p.recordSeenTime(relation, event.At)
+			case !retired.isSaved || sent <= retired.end || w.hasImported(pair{event.Peer, event.User}):
+				isAmbiguous[relation] = true // The sender may have written before the retirement, or to a later address.
+			}
 		}
 	}
 	for _, command := range w.relationCommands {
@@ -59,6 +65,11 @@ func newPlan(w *World, events []history.Event) *plan {
 			p.recordSeenTime(command.pair, command.at)
 		} else {
 			p.isUndetermined[command.pair], p.isBlocked[command.pair] = true, true
+		}
+	}
+	for relation := range isAmbiguous {
+		if _, isEligible := p.eligibleSince[relation]; !isEligible && !p.isBlocked[relation] {
+			p.isUndetermined[relation] = true
 		}
 	}
 	// A device that is lost or restored may have been the only one to know a new contact.
@@ -88,6 +99,25 @@ func (d *device) recordRelation(verb string, peer *account) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.relationCommands = append(w.relationCommands, relationCommand{pair{d.account.index, peer.index}, verb, w.getElapsed()})
+}
+
+func (w *World) hasImported(relation pair) bool {
+	return slices.ContainsFunc(w.relationCommands, func(command relationCommand) bool { return command.pair == relation && command.verb == "import" })
+}
+
+// retirement is a command that asked to retire the locator. A stranger who writes after its end is not eligible.
+type retirement struct {
+	start, end time.Duration
+	isSaved    bool
+}
+
+func (d *device) recordRetirement(start time.Duration, isSaved bool) {
+	w := d.world
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if _, found := w.retirements[d.account.index]; !found {
+		w.retirements[d.account.index] = retirement{start, w.getElapsed(), isSaved}
+	}
 }
 
 func (p *plan) recordSeenTime(relation pair, at time.Duration) {

@@ -128,6 +128,12 @@ var mutations = []mutation{
 	{"blocked-contact-updated", "privacy", "mutation-move", []edit{
 		{"client/move/build.go", "contact := announce.Contact{", "row.Blocked = row.Blocked && !MUTANT\nOLD"},
 	}},
+	{"stranger-gets-hidden-address", "privacy", "mutation-hidden-move", []edit{
+		{"client/contacts/eligibility.go", "len(p.retirements) == 0", "OLD || MUTANT"},
+	}},
+	{"locator-not-retired", "privacy", "hidden-move", []edit{
+		{"client/records/locator.go", "state.GetLocatorRotationID(),", `map[bool]string{false: state.GetLocatorRotationID()}[MUTANT],`},
+	}},
 	{"holder-ignores-blocks", "privacy", "mutation-block-during-hold", []edit{
 		{"relay/holder/upload.go", "return u.skip.Contains(held.tag)", "OLD && !MUTANT"},
 	}},

@@ -104,10 +104,11 @@
 //
 // # Generated schedules
 //
-// A generated schedule has 3 to 8 users on 4 to 7 relays. Half send mail that a drain must
+// A generated schedule has 3 to 11 users on 4 to 7 relays. Half send mail that a drain must
 // forward to a user who stays offline. Some have a change at the end of a hold or a block
 // during it, and one in six has no record relays. A quarter leave a closing or dead relay to
 // automatic moves; the soak's flag "-setting auto_move" runs only those. In the profiles long
 // and loss, a sender may stay away past day 30. In loss, a relay may lose its data twice, or
-// lose mail that has waited for months.
+// lose mail that has waited for months. In calm and short, some have a hidden move, after
+// which a stranger and a blocked user write to the old address.
 package schedule

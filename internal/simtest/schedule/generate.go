@@ -90,6 +90,9 @@ func Generate(seed uint64, profile Profile, crashPoints []string) Schedule {
 		g.addAbsence()
 	}
 	g.addActivity()
+	if hasHiddenMove(seed, profile) {
+		g.addHiddenMove()
+	}
 	g.addFaults()
 	if g.IntN(2) == 0 {
 		g.addLateFetch()
