@@ -318,13 +318,13 @@ func (c *Config) resolvePath(name string) string {
 	return path
 }
 
-func (c *Config) getMailboxLimits(limits LimitsConfig) mailbox.Limits {
+func (r RetentionConfig) buildMailboxLimits(limits LimitsConfig) mailbox.Limits {
 	return mailbox.Limits{
 		ChatQuotaBytes:   limits.ChatQuotaBytes,
 		UpdateQuotaBytes: limits.UpdateQuotaBytes,
-		ChatRetention:    time.Duration(c.Retention.Chat),
-		MaxRetention:     time.Duration(c.Retention.Max),
-		DeviceIdleLimit:  time.Duration(c.Retention.IdleDevice),
-		AccountIdleLimit: time.Duration(c.Retention.IdleAccount),
+		ChatRetention:    time.Duration(r.Chat),
+		MaxRetention:     time.Duration(r.Max),
+		DeviceIdleLimit:  time.Duration(r.IdleDevice),
+		AccountIdleLimit: time.Duration(r.IdleAccount),
 	}
 }

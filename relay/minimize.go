@@ -2,28 +2,30 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/notice"
+	"example.org/vostok/internal/format/pgpmime"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/envelope"
-	"example.org/vostok/internal/relay/federation"
-	"example.org/vostok/internal/relay/holder"
-	"example.org/vostok/internal/relay/identity"
 	"example.org/vostok/internal/relay/intake"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/movelink"
-	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/uptime"
@@ -33,6 +35,14 @@ import (
 // minimalRetention is how long a minimal relay waits for a user to return.
 const minimalRetention = Duration(3650 * day)
 
+// extendForMinimalRelay returns r with the periods that a minimal relay has whatever its configuration says.
+func (r RetentionConfig) extendForMinimalRelay() RetentionConfig {
+	for _, period := range []*Duration{&r.Chat, &r.Max, &r.IdleDevice, &r.IdleAccount} {
+		*period = max(*period, minimalRetention)
+	}
+	return r
+}
+
 // minimalUIDCount UIDs of each mailbox are reserved for the notices of a minimal relay.
 const minimalUIDCount = 256
 
@@ -41,7 +51,7 @@ const minimalUIDCount = 256
 // never fetch what it accepts.
 const sealFileName = "minimized"
 
-// sealHistoryFileName outlives the seal, and is in no backup. The witnesses do not undo the operator's deletion of the seal.
+// sealHistoryFileName outlives the seal until the next start, and is in no backup. The witnesses do not undo the operator's deletion of the seal.
 const sealHistoryFileName = "was-minimized"
 
 // ErrQueueNotEmpty means that Minimize would discard mail that only the original can send.
@@ -51,6 +61,10 @@ var ErrQueueNotEmpty = errors.New("the relay has not sent all its mail")
 type MinimizeOptions struct {
 	// DiscardsQueue gives up the outgoing mail and the held updates, instead of returning ErrQueueNotEmpty.
 	DiscardsQueue bool
+	// ConfirmEndOfDrains, unless nil, is called before anything is written if drains are running. Its error cancels the minimization.
+	ConfirmEndOfDrains func(drainCount int) error
+	// Clock dates the notice. It defaults to the system's.
+	Clock *clock.Clock
 }
 
 // MinimizeSummary is the result of Minimize.
@@ -62,8 +76,12 @@ type MinimizeSummary struct {
 	Bytes    int64 `json:"bytes"`
 	// DamagedMessages counts those that were replaced by a notice.
 	DamagedMessages int `json:"damaged_messages"`
-	// QueuedDeliveries counts the recipients in the outgoing queue, which the minimal relay lacks.
-	QueuedDeliveries int `json:"queued_deliveries"`
+	// QueuedDeliveries counts the recipients in the outgoing queue. The minimal relay
+	// sends only ContinuedForwards of them, which are forwards of drains.
+	QueuedDeliveries  int `json:"queued_deliveries"`
+	ContinuedForwards int `json:"continued_forwards"`
+	// EndedDrains counts the addresses whose new mail was still being forwarded, and is now refused.
+	EndedDrains int `json:"ended_drains"`
 	// UnfinishedChanges counts the relay changes with updates that the minimal relay does not send.
 	UnfinishedChanges uint64 `json:"unfinished_changes"`
 }
@@ -72,66 +90,101 @@ type MinimizeSummary struct {
 // tells returning users of the shutdown. All its accounts are retired: they can log in,
 // and find the notice and the chat and updates that they never fetched. It accepts no mail.
 //
-// directory must hold a stopped one-node relay with a shutdown notice. It keeps all its
-// data, but is sealed, and no longer starts. After an error, target holds no relay.
-func Minimize(ctx context.Context, directory, target string, options MinimizeOptions) (summary MinimizeSummary, err error) {
+// directory must hold a stopped one-node relay with a shutdown notice or a seal. It keeps all
+// its data, but is sealed, and no longer starts. After an error, target holds no relay.
+func Minimize(ctx context.Context, directory, target string, options MinimizeOptions) (MinimizeSummary, error) {
+	return writeMinimalRelay(ctx, directory, target, options, false)
+}
+
+// writeMinimalRelay is Minimize. With isInPlace it writes no seal, since the complete target acts as one.
+func writeMinimalRelay(ctx context.Context, directory, target string, options MinimizeOptions, isInPlace bool) (MinimizeSummary, error) {
 	config, err := LoadConfig(directory)
 	if err != nil {
-		return summary, err
+		return MinimizeSummary{}, err
 	}
 	if entries, err := os.ReadDir(target); len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return summary, errors.Join(fmt.Errorf("%s is not an empty directory", target), err)
+		return MinimizeSummary{}, errors.Join(fmt.Errorf("%s is not an empty directory", target), err)
 	}
 	minimal := config
-	minimal.Directory = target
-	minimal.Retention.IdleAccount, minimal.Retention.IdleDevice, minimal.Retention.Max = minimalRetention, minimalRetention, minimalRetention
+	minimal.Directory, minimal.Retention = target, config.Retention.extendForMinimalRelay()
+	job := minimization{ctx: ctx, now: cmp.Or(options.Clock, clock.System()).Now()}
+	wasSealed := isPresent(config.resolvePath(sealFileName))
+	var hasWrittenTarget, hasWrittenSeal bool
 	err = readOfflineRelay(ctx, config, func(source offlineRelay) error {
-		job := minimization{ctx: ctx, source: source, options: options}
-		err := source.store.View(ctx, func(reader store.Reader) (err error) {
-			if job.state, err = shutdown.Load(reader); err == nil && job.state.Notice == nil {
-				err = errors.New("the relay has no shutdown notice; announce one with `vostok relay shutdown`")
-			}
-			return err
-		})
+		check := minimizationCheck{config: config, source: source, target: target, files: vfs.Default, isInPlace: isInPlace, discardsQueue: options.DiscardsQueue}
+		job.source = source
+		err := source.store.View(ctx, func(reader store.Reader) error { return job.loadNotice(reader, config, wasSealed) })
 		if err == nil {
+			err = check.run(ctx)
+		}
+		if job.summary = check.summary; err == nil && job.summary.EndedDrains > 0 && options.ConfirmEndOfDrains != nil {
+			err = options.ConfirmEndOfDrains(job.summary.EndedDrains)
+		}
+		if hasWrittenTarget = err == nil; hasWrittenTarget {
 			err = os.MkdirAll(target, 0o700)
 		}
 		if err == nil {
 			err = useOfflineRelay(ctx, minimal, job.run)
 		}
-		if summary = job.summary; err == nil && !(restoreHistory{directory}).saveUIDSkip(config.Domain, source.mailboxes.GetUIDSkip()+minimalUIDCount) {
+		if err == nil && !(restoreHistory{directory}).saveUIDSkip(config.Domain, source.mailboxes.GetUIDSkip()+minimalUIDCount) {
 			err = fmt.Errorf("cannot write %s", formatRestoreRecordPath(directory, config.Domain))
 		}
-		if err == nil {
+		if hasWrittenSeal = err == nil && !isInPlace && !wasSealed; hasWrittenSeal {
 			err = config.writeSeal()
+		}
+		if err == nil {
+			err = copySettings(config, minimal)
 		}
 		return err
 	})
-	if err != nil {
-		return summary, errors.Join(err, os.RemoveAll(minimal.resolvePath(storeDirectoryName)), os.RemoveAll(minimal.resolvePath(StoreMarkerName)))
+	if err == nil || !hasWrittenTarget {
+		return job.summary, err
 	}
-	return summary, copySettings(config, minimal)
+	// The target was empty, and the original starts again only once that holds no relay.
+	cleanupErr := os.RemoveAll(minimal.resolvePath(ConfigFileName))
+	if cleanupErr == nil && hasWrittenSeal {
+		cleanupErr = config.removeSeal()
+	}
+	entries, _ := os.ReadDir(target) // Its creation may have failed.
+	for _, entry := range entries {
+		cleanupErr = errors.Join(cleanupErr, os.RemoveAll(filepath.Join(target, entry.Name())))
+	}
+	return job.summary, errors.Join(err, cleanupErr)
 }
 
+const sealText = "This file keeps the relay from starting, because a minimal relay replaces it. Delete it only if none has ever run.\n"
+
 func (c Config) writeSeal() error {
-	err := atomicfile.Write(c.resolvePath(sealFileName), []byte("This file keeps the relay from starting, because a minimal relay replaces it. Delete it only if none has ever run.\n"), 0o644)
-	if err != nil {
+	if err := atomicfile.Write(c.resolvePath(sealFileName), []byte(sealText), 0o644); err != nil {
 		return err
 	}
 	return atomicfile.Write(c.resolvePath(sealHistoryFileName), nil, 0o644)
 }
 
-func (c Config) wasSealed() bool {
-	_, err := os.Stat(c.resolvePath(sealHistoryFileName))
-	return err == nil
+// removeSeal leaves no trace that could be taken for the operator's deletion of the seal.
+func (c Config) removeSeal() error {
+	return errors.Join(os.RemoveAll(c.resolvePath(sealHistoryFileName)), os.RemoveAll(c.resolvePath(sealFileName)))
+}
+
+// consumeSealHistory reports whether the operator has deleted a seal since the last start. That
+// decision covers one run, and no later copy of the directory.
+func (c Config) consumeSealHistory() (wasSealed bool, _ error) {
+	path := c.resolvePath(sealHistoryFileName)
+	if !isPresent(path) {
+		return false, nil
+	}
+	return true, os.Remove(path)
 }
 
 // checkNotSealed returns an error if Minimize has replaced the relay.
 func (c Config) checkNotSealed() error {
+	if isPresent(filepath.Join(c.resolvePath(minimalDirectoryName), ConfigFileName)) {
+		return fmt.Errorf("the minimization of the relay in %s was interrupted; `vostok relay run` completes it", c.Directory)
+	}
 	path := c.resolvePath(sealFileName)
 	_, err := os.Stat(path)
 	if err == nil {
-		return fmt.Errorf("`vostok relay minimize` has replaced the relay in %s; run its minimal relay instead, or delete %s if no minimal relay has ever run", c.Directory, path)
+		return fmt.Errorf("`vostok relay minimize` has replaced the relay in %s; run its minimal relay instead, minimize it again if that is lost, or delete %s if no minimal relay has ever run", c.Directory, path)
 	} else if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -154,61 +207,57 @@ func copySettings(source, target Config) error {
 type minimization struct {
 	ctx            context.Context
 	source, target offlineRelay
-	options        MinimizeOptions
-	state          shutdown.State
-	postmaster     *shutdown.Service
+	now            time.Time
+	// closed is the notice of the minimal relay.
+	closed     *api.ShutdownNotice
+	postmaster *shutdown.Service
 	// cleartext is the notice that all mailboxes share.
-	cleartext store.Body
-	summary   MinimizeSummary
-	// forwardCount counts the queued deliveries that are copies of mail in a mailbox. It omits those of
-	// subscribers and users of a move link, whose app has removed the old address and never fetches its mailbox.
-	forwardCount int
+	cleartext       store.Body
+	isSourceMinimal bool
+	summary         MinimizeSummary
 
-	// steps form the next transaction of target, and have stepBytes of mail.
+	// steps form the next transaction of target, and write stepBytes.
 	steps     []func(*store.Tx) error
 	stepBytes int
+}
+
+// loadNotice makes up the notice of a sealed relay that has none. That is a copy from before the
+// announcement, which cannot run to be given one.
+func (m *minimization) loadNotice(reader store.Reader, config Config, isSealed bool) error {
+	state, err := shutdown.Load(reader)
+	if err == nil {
+		m.isSourceMinimal, err = account.IsMinimal(reader)
+	}
+	if err != nil {
+		return err
+	} else if state.Notice == nil && !isSealed {
+		return errors.New("the relay has no shutdown notice; announce one with `vostok relay shutdown`")
+	}
+	partners := &api.ShutdownNotice{SuggestedRelays: address.ParseDomains(config.PartnerRelays, notice.MaxSuggestions)}
+	m.closed = shutdown.BuildClosedNotice(*cmp.Or(state.Notice, partners), m.now)
+	return nil
 }
 
 func (m *minimization) run(target offlineRelay) (err error) {
 	m.target = target
 	m.postmaster = shutdown.New(shutdown.Options{Store: m.source.store, Accounts: m.source.accounts, Mailboxes: m.source.mailboxes, Clock: clock.System()})
-	cleartext := notice.Format(target.accounts.Domain(), m.state.Notice, clock.System().Now())
+	domain := target.accounts.Domain()
+	cleartext := notice.FormatMail(domain, m.closed, m.now, notice.FormatClosed(domain, m.closed))
 	if m.cleartext, err = target.store.WriteBody(m.ctx, bytes.NewReader(cleartext)); err != nil {
 		return err
 	}
 	defer target.store.DiscardBody(m.ctx, m.cleartext)
 	err = m.source.store.View(m.ctx, func(reader store.Reader) error {
-		return target.store.Update(m.ctx, func(tx *store.Tx) error {
+		m.steps = append(m.steps, func(tx *store.Tx) error {
 			account.RetireUnknownAddresses(tx)
-			return errors.Join(shutdown.CopyNotice(reader, tx), witness.CopyState(reader, tx), federation.CopyMarks(reader, tx), uptime.CopyReading(reader, tx),
-				identity.CopyKey(reader, tx))
+			return errors.Join(shutdown.SaveClosedNotice(reader, tx, m.closed), witness.CopyState(reader, tx), uptime.CopyReading(reader, tx))
 		})
+		return m.copyTables(reader)
 	})
 	if err != nil {
 		return err
 	}
-	queued, err := queue.LoadStats(m.ctx, queue.Options{Domain: target.accounts.Domain(), Store: m.source.store, Clock: clock.System(), ExpiryClock: m.source.expiryClock})
-	if m.summary.QueuedDeliveries = queued.PendingDeliveries; err != nil {
-		return fmt.Errorf("read the outgoing queue: %w", err)
-	}
-	if err := m.source.store.View(m.ctx, m.countUnfinishedChanges); err != nil {
-		return err
-	}
-	if err := m.source.mailboxes.VisitAccounts(m.ctx, m.copyAccount, m.commit); err != nil {
-		return err
-	}
-	// The minimal relay has each forwarded message that its user has not fetched.
-	if lostCount := max(m.summary.QueuedDeliveries-m.forwardCount, 0); !m.options.DiscardsQueue && (lostCount > 0 || m.summary.UnfinishedChanges > 0) {
-		return fmt.Errorf("%w: %d deliveries and %d relay changes wait for other relays", ErrQueueNotEmpty, lostCount, m.summary.UnfinishedChanges)
-	}
-	return nil
-}
-
-func (m *minimization) countUnfinishedChanges(reader store.Reader) error {
-	uploadCount, holderErr := holder.CountActive(reader)
-	announcementCount, announcementErr := holder.CountHeldAnnouncements(reader)
-	m.summary.UnfinishedChanges = uploadCount + announcementCount
-	return errors.Join(holderErr, announcementErr)
+	return m.source.mailboxes.VisitAccounts(m.ctx, m.copyAccount, m.commit)
 }
 
 func (m *minimization) commit() error {
@@ -222,15 +271,37 @@ func (m *minimization) commit() error {
 	})
 }
 
-func (m *minimization) addMessage(holder account.Account, message mailbox.Imported) error {
-	m.steps = append(m.steps, func(tx *store.Tx) error {
-		_, err := m.target.mailboxes.Import(tx, holder.Address, []mailbox.Imported{message})
-		return err
-	})
-	if m.stepBytes += int(message.GetSize()); m.stepBytes > store.ChunkBytes {
+func (m *minimization) addStep(byteCount int, step func(*store.Tx) error) error {
+	m.steps = append(m.steps, step)
+	if m.stepBytes += byteCount; m.stepBytes > store.ChunkBytes {
 		return m.commit()
 	}
 	return nil
+}
+
+func (m *minimization) addMessage(holder account.Account, message mailbox.Imported) error {
+	return m.addStep(int(message.GetSize()), func(tx *store.Tx) error {
+		_, err := m.target.mailboxes.Import(tx, holder.Address, []mailbox.Imported{message})
+		return err
+	})
+}
+
+// encryptNotice returns the notice for a subscriber, or nil. A minimal relay of an earlier
+// release has no subscribers, and only the notices that it has encrypted for them.
+func (m *minimization) encryptNotice(reader store.Reader, owner address.Address) ([]byte, error) {
+	encrypted, err := m.postmaster.EncryptForSubscriber(reader, owner, notice.FormatClosed(owner.Domain(), m.closed))
+	if err != nil || encrypted != nil || !m.isSourceMinimal {
+		return encrypted, err
+	}
+	err = m.source.mailboxes.Scan(reader, owner, 0, func(message mailbox.Message) (bool, error) {
+		if message.From == "" && message.Class == envelope.Chat {
+			if raw, err := m.source.mailboxes.ReadMessage(reader, message); err == nil && pgpmime.CheckEncrypted(raw) == nil {
+				encrypted = bytes.Clone(raw)
+			}
+		}
+		return true, nil
+	})
+	return encrypted, err
 }
 
 func (m *minimization) copyAccount(reader store.Reader, holder account.Account) error {
@@ -242,24 +313,19 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 	if err != nil {
 		return err
 	}
-	isSubscriber, err := shutdown.IsSubscriber(reader, holder.Address)
-	if err != nil {
-		return err
-	} else if !isSubscriber && redemption == (movelink.Redemption{}) {
-		m.forwardCount += move.PendingCount
-	}
 	idleTime := max(m.source.expiryClock.Now().Sub(holder.LastLogin), 0)
 	m.steps = append(m.steps, func(tx *store.Tx) error {
 		redemption.Save(tx, holder.Address)
-		return errors.Join(m.target.accounts.CopyRetired(tx, holder, idleTime), move.SaveEnded(tx))
+		return errors.Join(m.target.accounts.CopyRetired(tx, holder, idleTime), move.SaveEnded(tx, m.source.expiryClock.Now()))
 	})
-	if holder.State == account.Deleted || holder.Restriction == account.Banned {
+	if holder.State == account.Deleted {
 		return nil
+	} else if holder.Restriction != account.Banned {
+		m.summary.Accounts++
 	}
-	m.summary.Accounts++
 	status, statusErr := m.source.mailboxes.GetStatus(reader, holder.Address)
 	devices, devicesErr := m.source.mailboxes.GetDeviceState(reader, holder.Address)
-	encrypted, noticeErr := m.postmaster.EncryptForSubscriber(reader, holder.Address, notice.FormatClosed(holder.Address.Domain(), m.state.Notice))
+	encrypted, noticeErr := m.encryptNotice(reader, holder.Address)
 	var fetchedWeeks []api.FetchedWeek
 	fetchedErr := m.source.mailboxes.VisitFetchedIDs(reader, holder.Address, api.FetchedIndexWeeks, "", func(week api.FetchedWeek, _ string) bool {
 		fetchedWeeks = append(fetchedWeeks, week)
@@ -287,19 +353,20 @@ func (m *minimization) copyAccount(reader store.Reader, holder account.Account) 
 		if err != nil {
 			return err
 		}
+		origin := &message
 		if _, isDamaged := notice.ParseDamage(holder.Address.Domain(), copied.Data); isDamaged {
-			m.summary.DamagedMessages++
+			m.summary.DamagedMessages, origin = m.summary.DamagedMessages+1, nil
 		} else {
 			copied.DeliveryIDs = []api.DeliveryID{message.DeliveryID}
 		}
 		if copied.From, copied.Class = message.From, message.Class; message.Class == envelope.Chat && message.From != holder.Address {
 			m.summary.Messages, m.summary.Bytes = m.summary.Messages+1, m.summary.Bytes+message.Size
 		}
-		return m.addMessage(holder, mailbox.Imported{Envelope: copied, UID: message.UID, Received: message.Received})
+		return m.addMessage(holder, mailbox.Imported{Envelope: copied, UID: message.UID, Received: message.Received, Origin: origin})
 	})
 	for _, text := range []envelope.Envelope{{Body: m.cleartext}, {Data: encrypted}} {
 		if err == nil && text.GetSize() > 0 {
-			err = m.addMessage(holder, mailbox.Imported{Envelope: text, UID: status.NextUID, Received: clock.System().Now()})
+			err = m.addMessage(holder, mailbox.Imported{Envelope: text, UID: status.NextUID, Received: m.now})
 		}
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.org/vostok/internal/atomicfile"
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/relay/store/segment"
 )
@@ -19,12 +20,13 @@ const (
 	// OriginalDirectoryName is where MinimizeInPlace leaves the sealed original.
 	OriginalDirectoryName = "original"
 	// minimalDirectoryName exists while MinimizeInPlace runs. It has a configuration file from when the minimal relay is
-	// complete until it is installed. The relay's directory is sealed for all that time, so no store starts too early.
+	// complete until it is installed. The relay does not start for all that time, so no store serves too early.
 	minimalDirectoryName = "minimizing"
 	minimalLockName      = "minimizing.lock"
+	minimalProbeName     = "minimizing.probe"
 
 	minimizationCheckInterval = time.Hour
-	// minimizationRetryDelay follows a failure, since the relay is down during each attempt.
+	// minimizationRetryDelay follows a failed attempt, since the relay is down during each attempt.
 	minimizationRetryDelay = 24 * time.Hour
 )
 
@@ -36,19 +38,24 @@ func MinimizeInPlace(ctx context.Context, directory string, options MinimizeOpti
 	}
 	config, err := LoadConfig(directory)
 	if err == nil {
-		err = config.checkNotSealed()
-	}
-	if original := config.resolvePath(OriginalDirectoryName); err == nil && isPresent(original) {
-		err = fmt.Errorf("%s exists, so the relay is minimal already; otherwise move that directory away", original)
+		err = config.checkNoOriginal()
 	}
 	if err != nil {
 		return summary, err
 	}
 	err = holdStagingLock(directory, func() (err error) {
-		summary, err = Minimize(ctx, directory, config.resolvePath(minimalDirectoryName), options)
+		summary, err = writeMinimalRelay(ctx, directory, filepath.Join(directory, minimalDirectoryName), options, true)
 		return errors.Join(err, settleStaging(directory))
 	})
 	return summary, err
+}
+
+// checkNoOriginal precedes the staging, since settleStaging takes that directory for the result of its own run.
+func (c Config) checkNoOriginal() error {
+	if original := c.resolvePath(OriginalDirectoryName); isPresent(original) {
+		return fmt.Errorf("%s exists, so the relay is minimal already; otherwise move that directory away", original)
+	}
+	return nil
 }
 
 // ResumeMinimization completes or undoes an interrupted MinimizeInPlace. Call it before LoadConfig.
@@ -93,8 +100,11 @@ func settleStaging(directory string) error {
 			return errors.Join(archiveErr, err)
 		}
 	}
-	if err := errors.Join(os.RemoveAll(filepath.Join(directory, sealFileName)), segment.SyncDirectory(vfs.Default, directory)); err != nil {
-		return errors.Join(archiveErr, err)
+	// A seal belongs to the original, and stays with it if the minimal relay was not installed.
+	if isPresent(filepath.Join(directory, OriginalDirectoryName, storeDirectoryName)) {
+		if err := errors.Join(Config{Directory: directory}.removeSeal(), segment.SyncDirectory(vfs.Default, directory)); err != nil {
+			return errors.Join(archiveErr, err)
+		}
 	}
 	return errors.Join(archiveErr, os.RemoveAll(staging))
 }
@@ -109,10 +119,11 @@ func archiveOriginal(directory string) error {
 	if err == nil {
 		err = config.copyKeyFiles(original)
 	}
-	for _, name := range []string{ConfigFileName, sealFileName} {
-		if err == nil {
-			err = copySmallFile(filepath.Join(directory, name), filepath.Join(original, name))
-		}
+	if err == nil {
+		err = copySmallFile(filepath.Join(directory, ConfigFileName), filepath.Join(original, ConfigFileName))
+	}
+	if err == nil {
+		err = atomicfile.Write(filepath.Join(original, sealFileName), []byte(sealText), 0o644)
 	}
 	if err != nil {
 		return err
@@ -139,9 +150,24 @@ type Minimization struct {
 	LastError error
 }
 
-// IsMinimizable reports whether the closing date of a one-node relay has passed, and stopping it is
-// safe. A minimization cannot be undone, so the relay's uptime must confirm the wall clock.
+// IsMinimizable reports whether the closing date of a one-node relay has passed, stopping it is safe, and MinimizeInPlace
+// can be expected to succeed. The status reports why it cannot. A minimization cannot be undone, so the relay's uptime must confirm the wall clock.
 func (s *Server) IsMinimizable(ctx context.Context) bool {
+	if !s.isShutdownComplete(ctx) {
+		s.minimizationObstacle.Store(nil)
+		return false
+	}
+	if err := s.checkMinimization(ctx); err != nil {
+		if s.minimizationObstacle.Swap(&err) == nil && ctx.Err() == nil {
+			s.options.Logger.Error("cannot replace the relay with a minimal one", "error", err)
+		}
+		return false
+	}
+	s.minimizationObstacle.Store(nil)
+	return true
+}
+
+func (s *Server) isShutdownComplete(ctx context.Context) bool {
 	status, err := s.GetStatus(ctx)
 	if err != nil || status.Shutdown == nil || status.IsMinimal || status.Cluster != nil || s.isRecovering(ctx) {
 		return false

@@ -106,6 +106,10 @@ type Server struct {
 	closeErr       error
 	// ignoresWitnesses is set by checkWitnesses, before the services start.
 	ignoresWitnesses bool
+	// wasUnsealed is true if the operator has deleted the seal before this start.
+	wasUnsealed bool
+	// minimizationObstacle is what the last call of IsMinimizable has found in the way, or nil.
+	minimizationObstacle atomic.Pointer[error]
 	// witnessCheckDuration is the time.Duration that checkWitnesses has taken of the first start's timeout.
 	witnessCheckDuration atomic.Int64
 	// stopCause is set by a service that has stopped the relay.
@@ -174,6 +178,13 @@ func (s *Server) startAlone(ctx context.Context) (err error) {
 		return err
 	}
 	go s.stopAfterFailure(s.store)
+	// The store's lock now keeps Minimize from writing a seal.
+	if err := s.config.checkNotSealed(); err != nil {
+		return err
+	}
+	if s.wasUnsealed, err = s.config.consumeSealHistory(); err != nil {
+		return err
+	}
 	if err := s.checkWitnesses(ctx); err != nil {
 		return err
 	}

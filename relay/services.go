@@ -58,6 +58,9 @@ type services struct {
 	partners    *partner.Monitor
 	push        *push.Service // nil without a notifier
 
+	// retention is that of the configuration, except on a minimal relay.
+	retention RetentionConfig
+
 	// routes are the API endpoints. Each service adds its own when it is built.
 	routes []httpd.Route
 	api    *httpd.Handler

@@ -26,6 +26,12 @@ const bodyRepairTimeout = 30 * time.Second
 const mailboxMemoryDivisor, drainMemoryDivisor = 12, 48
 
 func (s *Server) buildMailboxServices(ctx context.Context, set *services) error {
+	set.retention = s.config.Retention
+	if isMinimal, err := isMinimalStore(ctx, s.store); err != nil {
+		return err
+	} else if isMinimal {
+		set.retention = set.retention.extendForMinimalRelay()
+	}
 	set.moveSlots = slot.New(s.options.Clock, s.config.Domain)
 	set.accounts = account.New(account.Dependencies{
 		Store: s.store, Clock: set.expiryClock, Domain: s.config.Domain, Gate: set.gate, FormatAdvice: shutdown.FormatAdvice, IssuerKey: s.signer.GetIssuerKey(),
@@ -33,7 +39,7 @@ func (s *Server) buildMailboxServices(ctx context.Context, set *services) error 
 	})
 	dependencies := mailbox.Dependencies{
 		Store: s.store, Accounts: set.accounts, Clock: s.options.Clock, ExpiryClock: set.expiryClock, Logger: s.options.Logger,
-		Limits: s.config.getMailboxLimits(s.getLimits()), GetClosingDate: shutdown.GetClosingDate, MemoryBytes: s.config.Limits.GetMemoryBytes() / mailboxMemoryDivisor,
+		Limits: set.retention.buildMailboxLimits(s.getLimits()), GetClosingDate: shutdown.GetClosingDate, MemoryBytes: s.config.Limits.GetMemoryBytes() / mailboxMemoryDivisor,
 		RunLookups: set.gate.RunLookups, DeleteChatMarks: federation.DeleteChatMarks,
 	}
 	set.mailboxes = mailbox.New(dependencies)

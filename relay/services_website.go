@@ -12,7 +12,7 @@ import (
 const adminPagePath = "/v1/page"
 
 func (s *Server) buildWebsite(set *services) http.Handler {
-	retention := s.config.Retention
+	retention := set.retention
 	return website.New(website.Options{
 		Domain: s.config.Domain, Gate: set.gate, Store: s.store, Clock: s.options.Clock, Logger: s.options.Logger,
 		GetSubscriptionLink: set.shutdown.GetInvitation, GetMoveOffer: set.moveLinks.GetOffer,

@@ -73,10 +73,15 @@ func (c *Config) copyUsableSettings(directory string) error {
 		return err
 	}
 	copied.Directory = directory
-	if _, err := copied.loadSigner(); err != nil || copied.TLS.ACMEDirectory != "" {
+	return copied.checkKeyFiles()
+}
+
+// checkKeyFiles returns an error unless a relay could start with the DKIM key and the certificate.
+func (c *Config) checkKeyFiles() error {
+	if _, err := c.loadSigner(); err != nil || c.TLS.ACMEDirectory != "" {
 		return err
 	}
-	return copied.loadCertificateFiles(certificate.NewManager(certificate.Options{
-		Domain: copied.Domain, SavedPath: copied.resolvePath(savedCertificateFileName), Logger: slog.New(slog.DiscardHandler),
+	return c.loadCertificateFiles(certificate.NewManager(certificate.Options{
+		Domain: c.Domain, SavedPath: c.resolvePath(savedCertificateFileName), Logger: slog.New(slog.DiscardHandler),
 	}))
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/format/notice"
+	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/shutdown"
+	"example.org/vostok/internal/relay/store"
 )
 
 const (
@@ -36,6 +40,11 @@ func (s *Server) SetShutdown(ctx context.Context, shutdown *ShutdownNotice) (res
 	if err != nil {
 		return result, err
 	}
+	if status.IsMinimal && shutdown != nil {
+		if shutdown, err = s.adoptClosingDate(ctx, *shutdown, status.Shutdown.Date); err != nil {
+			return result, err
+		}
+	}
 	keepsDate := shutdown != nil && status.Shutdown != nil && shutdown.Date.Truncate(time.Second).Equal(status.Shutdown.Date)
 	if status.IsMinimal && status.Shutdown != nil && !keepsDate {
 		return result, fmt.Errorf("this minimal relay has retired its addresses, so its shutdown cannot be withdrawn or postponed; "+
@@ -51,6 +60,20 @@ func (s *Server) SetShutdown(ctx context.Context, shutdown *ShutdownNotice) (res
 		defer set.partners.Announce()
 		return set.shutdown.SetNotice(ctx, result.Notice)
 	})
+}
+
+// adoptClosingDate gives next the date on which this minimal relay has closed, if it has the day of that or the announced date.
+func (s *Server) adoptClosingDate(ctx context.Context, next ShutdownNotice, closedAt time.Time) (*ShutdownNotice, error) {
+	err := s.useServices(func(*services) error {
+		return s.store.View(ctx, func(reader store.Reader) error {
+			announced, err := shutdown.GetAnnouncedDate(reader)
+			if date := next.Date.Truncate(time.Second); date.Equal(announced) || date.Equal(closedAt.Truncate(day)) {
+				next.Date = closedAt
+			}
+			return err
+		})
+	})
+	return &next, err
 }
 
 // SetShutdown calls [Server.SetShutdown] on the relay that runs in directory.
@@ -155,6 +178,8 @@ func (s *Server) SetForward(ctx context.Context, forward Forward) (Forward, erro
 	})
 	if refusal, ok := errors.AsType[*api.Error](err); ok {
 		return Forward{}, fmt.Errorf("%s: %s", owner, refusal.Message)
+	} else if errors.Is(err, account.ErrRetired) {
+		return Forward{}, fmt.Errorf("%s: %s", owner, strings.TrimPrefix(err.Error(), account.ErrDenied.Error()+": "))
 	}
 	result := Forward{Address: owner.String(), ForwardTo: []string{}}
 	for _, target := range status.ForwardTo {

@@ -109,9 +109,13 @@ func (s *Server) GetFullStatus(ctx context.Context) (Status, error) {
 		status.Problems = append(status.Problems, fmt.Sprintf(
 			"forwards whose new address refuses mail: %d; list them with `vostok relay account list --problems`, and correct them with `vostok relay forward`", status.Census.RefusedForwards))
 	}
-	if err := s.options.Minimization.LastError; err != nil && status.Shutdown != nil {
+	minimizationErr, retryDelay := s.options.Minimization.LastError, "a day"
+	if obstacle := s.minimizationObstacle.Load(); obstacle != nil {
+		minimizationErr, retryDelay = *obstacle, "an hour"
+	}
+	if minimizationErr != nil && status.Shutdown != nil {
 		status.Problems = append(status.Problems, fmt.Sprintf(
-			"the relay could not become a minimal one, and tries again after a day: %v; `vostok relay minimize NEW_DIR` can write it to another disk", err))
+			"the relay could not become a minimal one, and tries again after %s: %v; `vostok relay minimize NEW_DIR` can write it to another disk", retryDelay, minimizationErr))
 	}
 	now := s.options.Clock.Now()
 	status.Verdict = new(status.computeVerdict(now))

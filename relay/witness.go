@@ -65,7 +65,7 @@ func (s *Server) continueAbove(ctx context.Context, outdated *witness.OutdatedEr
 	if err != nil {
 		return err
 	}
-	if outdated.IsMinimal() && !isMinimal && s.node.Load() == nil && !s.config.wasSealed() {
+	if outdated.IsMinimal() && !isMinimal && s.node.Load() == nil && !s.wasUnsealed {
 		return cmp.Or(s.config.writeSeal(), s.config.checkNotSealed())
 	}
 	return outdated.ContinueAbove(ctx, s.buildWitnessOptions(), recordWitnessedLoss)

@@ -111,8 +111,12 @@ func (c *relayCommands) newRunCommand() *cobra.Command {
 					return err
 				}
 				options.Minimization.LastError = c.minimizeAfterRun(command.Context(), options.Logger)
-				if config, err = relay.LoadConfig(c.directory); err != nil || command.Context().Err() != nil {
-					return err
+				if command.Context().Err() != nil {
+					return nil
+				}
+				// The operator has asked for no restart, so only what a reload applies may change.
+				if loaded, err := relay.LoadConfig(c.directory); err == nil {
+					config.Limits = loaded.Limits
 				}
 			}
 		},

@@ -257,7 +257,7 @@ func (n *Network) Minimize(index int) {
 	n.WaitUntilSettled()
 	n.Stop(index)
 	directory := n.Config(index).Directory
-	_, err := relay.MinimizeInPlace(n.t.Context(), directory, relay.MinimizeOptions{})
+	_, err := relay.MinimizeInPlace(n.t.Context(), directory, relay.MinimizeOptions{Clock: n.Clock()})
 	n.requireNoError(err)
 	n.nodes[index].config, err = relay.LoadConfig(directory)
 	n.requireNoError(err)

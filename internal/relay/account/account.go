@@ -205,6 +205,11 @@ func (s *Service) insertAccount(tx *store.Tx, account Account) error {
 	if found {
 		return ErrExists
 	}
+	if account.State == Active {
+		if err := checkNotMinimal(tx); err != nil {
+			return err
+		}
+	}
 	for _, hook := range s.createHooks {
 		if err := hook(tx, &account); err != nil {
 			return err
@@ -252,8 +257,11 @@ func (s *Service) Retire(tx *store.Tx, owner address.Address) error {
 	})
 }
 
-// Reactivate undoes Retire.
+// Reactivate undoes Retire, except on a minimal relay.
 func (s *Service) Reactivate(tx *store.Tx, owner address.Address) error {
+	if err := checkNotMinimal(tx); err != nil {
+		return err
+	}
 	return s.modifyAccount(tx, owner, func(account *Account) { account.State, account.RetiredAt = Active, time.Time{} })
 }
 

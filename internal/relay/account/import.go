@@ -113,6 +113,17 @@ func IsMinimal(reader store.Reader) (bool, error) {
 	return found, err
 }
 
+// errMinimal refuses whatever would give a minimal relay an active address.
+var errMinimal = fmt.Errorf("%w, since this minimal relay accepts no mail", ErrRetired)
+
+func checkNotMinimal(reader store.Reader) error {
+	isMinimal, err := IsMinimal(reader)
+	if isMinimal {
+		return errMinimal
+	}
+	return err
+}
+
 // checkUnknownAddress returns ErrRetired with the advice if RetireUnknownAddresses applies.
 func (s *Service) checkUnknownAddress(reader store.Reader) error {
 	isMinimal, err := IsMinimal(reader)

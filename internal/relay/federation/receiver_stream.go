@@ -82,16 +82,6 @@ func NewMigration() store.Migration {
 	return store.NewRangeDeletion(5, "recent batches", table, table.End())
 }
 
-// CopyMarks copies all marks to the store that replaces that of reader. Without them, the
-// drains of other relays forward all their mail again.
-func CopyMarks(reader store.Reader, tx *store.Tx) error {
-	table := store.NewKey(tableMarks)
-	return reader.Scan(table, table.End(), func(key, value []byte) (bool, error) {
-		tx.Set(slices.Clone(key), slices.Clone(value))
-		return true, nil
-	})
-}
-
 func (r *Receiver) handleStream(ctx context.Context, request peer.Request) ([]byte, error) {
 	if request.Length > maxBatchBytes {
 		return nil, errMessageTooLarge

@@ -42,12 +42,3 @@ func Load(ctx context.Context, database *store.Store, secret []byte) (ed25519.Pr
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
 }
-
-// CopyKey gives the store of tx the key of the store that it replaces.
-func CopyKey(source store.Reader, tx *store.Tx) error {
-	seed, found, err := source.Get(store.NewKey(tableSeed))
-	if found {
-		tx.Set(store.NewKey(tableSeed), seed)
-	}
-	return err
-}

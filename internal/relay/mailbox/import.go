@@ -20,6 +20,8 @@ type Imported struct {
 	UID      uint32
 	Received time.Time
 	Flags    Flags
+	// Origin, unless nil, is the message in an earlier store of this relay. A drain forwards the copy as it would that.
+	Origin *Message
 }
 
 // Import appends messages, whose UIDs ascend, whatever the quota and the state of the
@@ -50,6 +52,10 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Importe
 			UID: max(message.UID, nextUID), From: message.From, Class: message.Class, Size: message.GetSize(), Received: message.Received,
 			Flags: message.Flags & flagsMask, storedAt: now.Add(-max(s.clock.Now().Sub(message.Received), 0)), isLocalOnly: true,
 			DeliveryID: message.GetDeliveryID(0),
+		}
+		if origin := message.Origin; origin != nil && origin.IsForwardable() && !origin.IsSlice() {
+			entry.isLocalOnly, entry.IsForwarded = false, origin.IsForwarded
+			entry.sourceDomain, entry.deduplicationKey = origin.sourceDomain, origin.deduplicationKey
 		}
 		if entry.blob, err = message.StoreData(tx, 1); err != nil {
 			return nil, err

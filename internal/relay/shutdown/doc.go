@@ -38,11 +38,11 @@
 //
 // Only the relay's running time counts towards the automatic change to a minimal relay, so that
 // a wrong clock cannot end a relay early. The minimal relay has the configuration, the keys,
-// the notice, and every account as a retired one. It has the chat and updates that a device
+// the notice, the subscribers, and every account as a retired one. It has the chat and updates that a device
 // never fetched, even if they were forwarded. A damaged message becomes a notice, and the
 // records of other relays' users are left behind. Queued forwards of chat do not prevent the
-// change, since the minimal relay has that chat, unless they are for a subscriber or a user of
-// a move link, whose app no longer fetches there.
+// change, since the minimal relay has that chat and sends them, unless they are for a subscriber
+// or a user of a move link, whose app no longer fetches there.
 //
 // A minimal relay refuses the login of a submission. Delta Chat then keeps the message, or sends
 // it through another of its relays. It shows the failure under Connectivity, beside the move link.

@@ -210,19 +210,6 @@ func (s *Service) save(tx *store.Tx, state State) {
 	}
 }
 
-// CopyNotice copies the notice and the postmaster's key from source, without starting
-// a mailing.
-func CopyNotice(source store.Reader, tx *store.Tx) error {
-	state, stateErr := Load(source)
-	tx.Set(store.NewKey(tableState), State{Notice: state.Notice}.encode())
-	saveDetails(tx, state.Notice)
-	key, found, keyErr := source.Get(store.NewKey(tableSenderKey))
-	if found {
-		tx.Set(store.NewKey(tableSenderKey), key)
-	}
-	return errors.Join(stateErr, keyErr)
-}
-
 // SetNotice publishes next, or withdraws the notice if next is nil, and starts
 // the mailing. Repeating the current notice changes only its weights. It sets next.AnnouncedAt.
 func (s *Service) SetNotice(ctx context.Context, next *api.ShutdownNotice) error {
@@ -243,6 +230,10 @@ func (s *Service) SetNotice(ctx context.Context, next *api.ShutdownNotice) error
 
 // replaceNotice stores next, and starts the mailing if it tells users anything other than previous. Either may be nil.
 func (s *Service) replaceNotice(tx *store.Tx, previous, next *api.ShutdownNotice) error {
+	// A witness's copy can be from before the relay became minimal.
+	if isMinimal, err := account.IsMinimal(tx); err != nil || isMinimal && previous != nil && (next == nil || next.Date.After(previous.Date)) {
+		return err
+	}
 	if !isSameNotice(previous, next) || next != nil && next.Message != previous.Message {
 		s.startMailing(tx, next, false)
 	}
@@ -262,10 +253,13 @@ func isSameNotice(first, second *api.ShutdownNotice) bool {
 func (s *Service) mailNextPage(tx *store.Tx) error {
 	state, err := Load(tx)
 	latest, mailingErr := loadMailing(tx)
-	if err := errors.Join(err, mailingErr); err != nil {
+	isMinimal, minimalErr := account.IsMinimal(tx)
+	if err := errors.Join(err, mailingErr, minimalErr); err != nil {
 		return err
 	} else if !state.IsMailing {
 		return s.scheduleReminder(tx, state)
+	} else if isMinimal && state.Notice != nil {
+		return s.storeNextPage(tx, state)
 	}
 	domain := s.options.Accounts.Domain()
 	var recipients []address.Address
