@@ -105,9 +105,11 @@ func TestRelayIsMinimizableOnlyAfterItsDateWhenStoppingIsSafe(t *testing.T) {
 	}
 	n.Clock().Jump(19 * day)
 	requireResult("before the date", false)
+	beforeJump := n.Clock().Now()
 	n.Clock().Jump(2 * day)
 	n.FetchMail(n.owner)
 	requireResult("with an active user", false)
+	n.WaitUntil("the uptime is saved", func() bool { return n.Server(0).HasSavedClock(t.Context(), beforeJump.Add(day)) })
 	n.Restart(0) // This ends the user's connection for certain.
 	n.Clock().Jump(10 * day)
 	requireResult("with a dormant user", true)

@@ -181,6 +181,7 @@ func TestMinimalRelayKeepsMailUnderItsFormerConfiguration(t *testing.T) {
 	n := startClosingNetwork(t, 40*day)
 	message, retention := n.submitChat(n.sender), n.Config(0).Retention
 	n.Minimize(0)
+	require.Equal(t, relay.Duration(3650*day), n.Config(0).Retention.Chat)
 	n.Reconfigure(0, func(config *relay.Config) { config.Retention = retention })
 	n.Clock().Jump(400 * day)
 	require.NoError(t, n.Server(0).SweepMailboxes(t.Context()))
