@@ -4,8 +4,8 @@
 
 **Cause.** The origin refused for good, and the successor deleted the ticket. The postmaster had the same mistake: it stored a restricted subscriber's list without following it, and the app sends a list once.
 
-**Fix.** A valid ticket of a restricted or missing account gets a temporary failure. The postmaster follows the stored list when a suspension or a ban is lifted.
+**Fix.** A valid ticket of a restricted or missing account gets a temporary failure, after the origin has tried to recover the account: an app that has removed the relay never logs in again. The postmaster follows the stored list when a suspension or a ban is lifted.
 
-**Tests.** `TestRedemptionWaitsForARestrictedOrLostAccount`, `TestSubscriberWhoMovesDuringARestrictionGetsADrainAfterIt`.
+**Tests.** `TestRedemptionWaitsForARestrictedOrLostAccount`, `TestRedemptionBringsBackALostAccount`, `TestSubscriberWhoMovesDuringARestrictionGetsADrainAfterIt`.
 
 **Cost.** One request every 10 minutes, for at most 5 weeks.

@@ -56,7 +56,7 @@ func (s *Service) GetUsage(reader store.Reader, holder account.Account) (Usage, 
 		return Usage{}, err
 	}
 	usage := Usage{Account: holder, state: current}
-	if usage.Mailbox, err = s.options.Mailboxes.Summarize(reader, holder, max(current.forwardedUID, s.getForwardedUID(current, 0))); err != nil || !current.isActive() {
+	if usage.Mailbox, err = s.options.Mailboxes.Summarize(reader, holder, max(current.deliveredUID, current.forwardedUID, s.getForwardedUID(current, 0))); err != nil || !current.isActive() {
 		return usage, err
 	}
 	status, err := s.describeState(reader, current)

@@ -1,6 +1,7 @@
 package drain_test
 
 import (
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,6 +48,7 @@ func (d *scriptedDrain) logIn() {
 }
 
 func TestOverrideRetiresNoAddressInUse(t *testing.T) {
+	t.Parallel()
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.overrideTargets(firstTarget)
 		disconnect := d.Mailboxes.Watch(drainedAddress, func(mailbox.Change) {})
@@ -62,6 +64,7 @@ func TestOverrideRetiresNoAddressInUse(t *testing.T) {
 }
 
 func TestUseExtendsNoOverrideBeyondTheClosingDate(t *testing.T) {
+	t.Parallel()
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.runLocked(func() { d.closesAt = time.Now().Add(40 * day) })
 		d.overrideTargets(firstTarget)
@@ -72,6 +75,7 @@ func TestUseExtendsNoOverrideBeyondTheClosingDate(t *testing.T) {
 }
 
 func TestOperatorDoesNotUndoTheRemovalOfAnAddress(t *testing.T) {
+	t.Parallel()
 	removals := map[string]func(*scriptedDrain){
 		"by a device":     func(d *scriptedDrain) { d.requestDrain(firstTarget) },
 		"by a relay list": func(d *scriptedDrain) { d.followList(firstTarget) },
@@ -84,6 +88,7 @@ func TestOperatorDoesNotUndoTheRemovalOfAnAddress(t *testing.T) {
 	for removalName, removeAddress := range removals {
 		for commandName, runCommand := range commands {
 			t.Run(removalName+", "+commandName, func(t *testing.T) {
+				t.Parallel()
 				runScriptedDrain(t, func(d *scriptedDrain) {
 					removeAddress(d)
 					time.Sleep(2 * day)
@@ -99,6 +104,7 @@ func TestOperatorDoesNotUndoTheRemovalOfAnAddress(t *testing.T) {
 }
 
 func TestStoppedForwardRestoresTheStateOfTheAddress(t *testing.T) {
+	t.Parallel()
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.overrideTargets(firstTarget)
 		d.overrideTargets()
@@ -182,6 +188,12 @@ func TestAddressThatIsAddedAgainRemembersItsDeliveredMail(t *testing.T) {
 		d.deliverChat("after the return")
 		d.requireForwards(nil)
 		requireDeliveredUID(1)
+		d.View(func(reader store.Reader) error {
+			holder, _, accountErr := d.Accounts.Get(reader, drainedAddress)
+			usage, err := d.drains.GetUsage(reader, holder)
+			require.Equal(t, 1, usage.Mailbox.UnfetchedCount)
+			return errors.Join(accountErr, err)
+		})
 		d.followList(firstTarget)
 		d.requireForwards(nil, "after the return")
 	})

@@ -25,7 +25,7 @@
 //   - redeem, with address, ticket and a target on the sender's domain, when the new account
 //     has sent a command after its first SELECT, and so has read the response. The drain
 //     starts, like an operator's forward. The first redemption of a generation wins, and
-//     repeating it changes nothing. While the account is restricted or missing, a valid ticket
+//     repeating it changes nothing. While the account is restricted or cannot be recovered, a valid ticket
 //     gets a temporary failure.
 //
 // The successor stores the ticket with the account, retries at least every 10 minutes, and

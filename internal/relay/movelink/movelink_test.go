@@ -307,6 +307,25 @@ func TestRedemptionWaitsForARestrictedOrLostAccount(t *testing.T) {
 	require.Equal(t, []address.Address{"user@relay2.test"}, n.listTargets())
 }
 
+// The app has removed the old relay, and never logs in there again.
+func TestRedemptionBringsBackALostAccount(t *testing.T) {
+	t.Parallel()
+	n, backup := moveNetwork{Network: relaytest.Start(t, 2, relaytest.Options{}), t: t}, t.TempDir()+"/store"
+	n.Stop(0)
+	require.NoError(t, os.CopyFS(backup, os.DirFS(n.Config(0).Directory+"/store")))
+	n.Restart(0)
+	n.old = n.signUp("dcaccount:https://relay1.test/new")
+	n.suggestRelays("relay2.test")
+	current := n.signUp(n.getSignUpLink())
+	n.Stop(0)
+	require.NoError(t, os.RemoveAll(n.Config(0).Directory+"/store"))
+	require.NoError(t, os.CopyFS(n.Config(0).Directory+"/store", os.DirFS(backup)))
+	n.RestartWithoutWitnesses(0)
+	n.selectMailbox(current)
+	n.waitWithJumps(10*time.Minute, func() bool { return n.GetStatus(0).Drains == 1 })
+	n.waitForTarget(current)
+}
+
 // waitWithJumps advances the clock by step at each of the first polls, so that a retry that is scheduled late becomes due too.
 func (n moveNetwork) waitWithJumps(step time.Duration, condition func() bool) {
 	jumpCount, lastJump := 0, time.Time{}

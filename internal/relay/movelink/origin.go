@@ -210,6 +210,10 @@ func (s *Service) applyTicket(ctx context.Context, successor string, received re
 		}
 		return nil
 	}
+	// A user who has removed this relay does not log in to bring back an account that a restore has lost.
+	if err := s.options.Accounts.Recover(ctx, received.Address); err != nil {
+		return err
+	}
 	if err := s.options.Store.View(ctx, checkTicket); err != nil || !isNew {
 		return err
 	}
