@@ -95,11 +95,13 @@ func loseMessage(t *testing.T, earlier release, mix releaseMix) *mixedTest {
 	return m
 }
 
+// waitForLostMessage sends another message, without which the sender's relay would keep the earlier lineage for a minute.
 func (m *mixedTest) waitForLostMessage() {
+	m.alice.requireSuccess("send", "Carol", "later")
 	waitUntil(m.t, func() error {
 		_, _ = m.alice.run(nil, "sync") // A relay may still be unreachable for another.
 		_, _ = m.carol.run(nil, "sync")
-		return compareLists("Carol's inbox", m.carol.listInbox(), []string{"lost"})
+		return compareLists("Carol's inbox", m.carol.listInbox(), []string{"later", "lost"})
 	})
 }
 
