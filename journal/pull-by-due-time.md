@@ -21,7 +21,19 @@ the wait behind both.
   The end of an attempt pulls from that heap once a quarter of the room is free. An outage is the same wait.
 - A forward without room becomes a row of the retry table under its domain, and is appended to the log once.
 
-Without a backlog, an upload pays two map lookups and an atomic addition per destination, and nothing is stored.
+Until a full batch has shown the rate, the holder has 16 MiB and the drains 4. The first guess was 4 MiB for both. In `BenchmarkRelease/outage`, whose 30
+domains are down before their first batch, that split the leases: 4.6 rounds per upload and 5.6 CPU-µs per delivery, against 2.5 and 3.2 before. With 16 MiB it is 2.5 and 3.5.
+
+## Cost without a backlog
+
+Nothing more is stored. Each destination of an upload costs a map lookup and an atomic addition. The machine was shared, and each version ran three times.
+
+| | Before | After |
+|---|---|---|
+| `BenchmarkRelease/healthy` with 6,000 uploads, CPU-µs per delivery in the holder and queue | 2.85, 3.02, 3.07 | 3.07, 3.11, 3.16 |
+| `flood` with 60 relays and 9,000 accounts, deliveries per relay CPU-second | 16,543, 11,219, 12,948 | 14,239, 12,127, 13,128 |
+
+The second row is `70868e02`, with 4 MiB, and includes the changes to buffers and queries.
 
 ## Options that lost
 

@@ -8,6 +8,8 @@
 
 A delay on the device for every outage was the other option. It would make `--wait` take minutes for each contact on a relay that refuses connections.
 
+A query still reports a domain as down during those pauses, so a device may look a contact up. That costs a request, and gives no wrong state for a held update.
+
 **Test.** `TestBusyReplyIsNoOutageAndDefersNoRecipient`, `TestOverloadAlertsAreAnOutageOnlyAfterTheThreshold`, `TestSlowReplyMayBeBusyUntilTheAttemptFails`, `TestRefusalOnALinkIsBusyUnlessTheRelayHasALocalError`.
 
 **Cost.** A device learns of a silent relay when the attempt fails, and no longer after 10 s in every case.

@@ -30,6 +30,7 @@ type slowPath struct {
 	arrivals []int
 }
 
+// limitRate returns once the stream has measured the rate.
 func (f *fixture) limitRate() *slowPath {
 	path := &slowPath{numbers: map[string]int{}}
 	f.synchronize(func() {
@@ -45,6 +46,9 @@ func (f *fixture) limitRate() *slowPath {
 			return duration
 		}
 	})
+	f.appendForwards(2 * queue.MaxBatchBytes / forwardBytes)
+	time.Sleep(timing.LeaseDuration)
+	f.synchronize(func() { path.arrivals = nil })
 	return path
 }
 
@@ -97,7 +101,7 @@ func TestOldestUploadsGoFirstAfterAnOutageWithOneQueryEach(t *testing.T) {
 		const uploadCount = 400
 		path := f.limitRate()
 		f.setDown(func(domain string) bool { return domain == slowDomain })
-		f.queue.Probe(slowDomain)
+		f.queue.NoteContact(slowDomain)
 		time.Sleep(timing.LeaseDuration)
 		f.putSlowUploads(path, uploadCount, 2*time.Second)
 		f.setDown(nil)

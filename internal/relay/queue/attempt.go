@@ -182,6 +182,13 @@ func countRecipients(sections []*section) (recipientCount int) {
 	return recipientCount
 }
 
+func countBatchBytes(sections []*section) (byteCount int64) {
+	for _, each := range sections {
+		byteCount += int64(each.countBytes())
+	}
+	return byteCount
+}
+
 func getLastSequence(sections []*section) uint64 {
 	if len(sections) == 0 {
 		return 0
@@ -285,6 +292,7 @@ func (a *attempt) loadMessages(ctx context.Context) (messages []Message, err err
 func (a *attempt) send(ctx context.Context, messages []Message) error {
 	q, s := a.queue, a.stream
 	sent := a.sections[:len(messages)]
+	byteCount := countBatchBytes(sent) // After the reply, the sections are no longer in the processor's cache.
 	if s.kind == StreamChat && a.memory == nil {
 		q.watchForStall(s)
 	} else if s.kind == StreamUpdate && len(sent) > 0 {
@@ -308,11 +316,12 @@ func (a *attempt) send(ctx context.Context, messages []Message) error {
 	if reply.MessageCount > 0 {
 		if reply.MessageCount < len(sent) {
 			sent, a.hasBacklog = sent[:reply.MessageCount], true
+			byteCount = countBatchBytes(sent)
 		}
 		if s.kind == StreamUpdate && err == nil {
 			duration := q.options.ExpiryClock.Now().Sub(a.startedAt)
 			q.mutex.Lock()
-			s.measureRate(sent, duration, a.hasBacklog)
+			s.measureRate(byteCount, duration, a.hasBacklog)
 			q.mutex.Unlock()
 		}
 		defer crashpoint.Reach("relay.queue.after-record")

@@ -95,9 +95,10 @@ type stream struct {
 	// unreported are delivered sections whose origin is told when the cursor is saved.
 	unreported []*section
 
-	// turnBytes, unless zero, is what the stream sends in turnDuration. pendingBytes has what each producer
-	// has appended since the queue was created, and is still pending. Only StreamUpdate has these.
+	// turnBytes is what the stream sends in turnDuration, or a lower bound unless isRateKnown. pendingBytes
+	// has what each producer has appended since the queue was created, and is still pending. Only StreamUpdate has these.
 	turnBytes    int64
+	isRateKnown  bool
 	pendingBytes [producerCount]int64
 	// nextForwardKey is nil unless forwards may be waiting for room. None has a lower key.
 	nextForwardKey store.Key
@@ -230,7 +231,7 @@ func (q *Queue) GetDestination(domain string) Destination {
 
 // describeDestination requires q.mutex.
 func (q *Queue) describeDestination(domain string, now time.Time) Destination {
-	state, d := Destination{IsConnected: domain == q.options.Domain, UpdateRoom: initialTurnBytes}, q.destinations[domain]
+	state, d := Destination{IsConnected: domain == q.options.Domain, UpdateRoom: initialHeldBytes}, q.destinations[domain]
 	if d == nil {
 		return state
 	}

@@ -72,9 +72,9 @@
 // recipients. It retries none of these; the holder does.
 //
 // A stream of updates measures its rate. The holder and the drains may each keep as much pending
-// as it sends in 30 s: at first 4 MiB, and at least 512 KiB. Further updates stay with the holder,
-// and further forwards in rows outside the stream, until a quarter of that room is free. Neither
-// thus starves the other. A stream that is a minute behind takes nothing.
+// as it sends in 30 s: at least 512 KiB, and at first 16 and 4 MiB. Further updates stay with the
+// holder, and further forwards in rows outside the stream, until a quarter of that room is free.
+// Neither thus starves the other. A stream that is a minute behind takes nothing.
 //
 // # Slots
 //

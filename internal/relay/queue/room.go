@@ -1,16 +1,14 @@
 package queue
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
 // A stream of updates has two producers: the holder, and the drains with their forwards. Each may keep as much
 // pending as the stream sends in turnDuration. They thus take turns, and a held update is sent well within its lease.
 const (
-	turnDuration = 30 * time.Second
-	// initialTurnBytes applies until a batch has shown the rate.
-	initialTurnBytes, minTurnBytes, maxTurnBytes = 2 * MaxBatchBytes, MaxBatchBytes / 4, 1 << 30
+	turnDuration               = 30 * time.Second
+	minTurnBytes, maxTurnBytes = MaxBatchBytes / 4, 1 << 30
+	// These apply until a full batch has shown the rate. The lease bounds what a wrong guess costs the holder.
+	initialHeldBytes, initialForwardBytes = 8 * MaxBatchBytes, 2 * MaxBatchBytes
 	// A producer that waits continues once 1/refillDivisor of its turn is free, so that its work comes in batches.
 	refillDivisor = 4
 )
@@ -39,16 +37,17 @@ func EstimateUpdateBytes(recipientCount int) int64 {
 
 // The methods of stream require Queue.mutex.
 
-func (s *stream) getTurnBytes() int64 { return cmp.Or(s.turnBytes, initialTurnBytes) }
-
-// measureRate follows a batch that took duration. One that left nothing waiting gives only a lower bound.
-func (s *stream) measureRate(batch []*section, duration time.Duration, hasBacklog bool) {
-	var byteCount int64
-	for _, each := range batch {
-		byteCount += int64(each.countBytes())
+func (s *stream) getTurnBytes(from producer) int64 {
+	if s.isRateKnown {
+		return s.turnBytes
 	}
-	if turnBytes := byteCount * int64(turnDuration) / int64(max(duration, time.Millisecond)); hasBacklog || turnBytes > s.getTurnBytes() {
-		s.turnBytes = min(max(turnBytes, minTurnBytes), maxTurnBytes)
+	return max(s.turnBytes, [producerCount]int64{producerHolder: initialHeldBytes, producerDrains: initialForwardBytes}[from])
+}
+
+// measureRate follows a batch of byteCount that took duration. One that left nothing waiting gives only a lower bound.
+func (s *stream) measureRate(byteCount int64, duration time.Duration, hasBacklog bool) {
+	if turnBytes := byteCount * int64(turnDuration) / int64(max(duration, time.Millisecond)); hasBacklog || turnBytes > s.turnBytes {
+		s.turnBytes, s.isRateKnown = min(max(turnBytes, minTurnBytes), maxTurnBytes), s.isRateKnown || hasBacklog
 	}
 }
 
@@ -69,12 +68,12 @@ func (s *stream) computeRoom(from producer, now time.Time) int64 {
 	case s.destination.downAt.IsZero() && now.Sub(s.getOldestQueuedAt()) > BacklogAge:
 		return 0
 	}
-	return max(s.getTurnBytes()-s.pendingBytes[from], 0)
+	return max(s.getTurnBytes(from)-s.pendingBytes[from], 0)
 }
 
 // canRefill reports whether from, which is about to append reservedBytes, should stop waiting.
 func (s *stream) canRefill(from producer, reservedBytes int64, now time.Time) bool {
-	return s.computeRoom(from, now)-reservedBytes >= s.getTurnBytes()/refillDivisor
+	return s.computeRoom(from, now)-reservedBytes >= s.getTurnBytes(from)/refillDivisor
 }
 
 // RequestRoom is GetDestination for a holder that has updates waiting, and is about to append reservedBytes of

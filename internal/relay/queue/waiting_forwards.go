@@ -35,7 +35,7 @@ func (q *Queue) splitWaitingForwards(message envelope.Envelope, terms Terms, gro
 			return false
 		}
 		s := &d.streams[StreamUpdate]
-		if room := s.computeRoom(producerDrains, now); room > s.getTurnBytes()/2 || room > 0 && s.nextForwardKey == nil {
+		if room := s.computeRoom(producerDrains, now); room > s.getTurnBytes(producerDrains)/2 || room > 0 && s.nextForwardKey == nil {
 			return false
 		}
 		waiting = append(waiting, group)

@@ -10,7 +10,7 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 )
 
-const forwardCount = 3 * initialTurnBytes / SmallBytes
+const forwardCount = 3 * initialForwardBytes / SmallBytes
 
 // fillWithForwards queues forwards for two domains, of which that of outageRecipient is dead and has no room for most.
 func (f *fixture) fillWithForwards() {
