@@ -13,6 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/client/engine"
+	"example.org/vostok/internal/client/profile"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/relay/relaytest"
 )
@@ -166,7 +170,22 @@ func TestMixedGroupConvergesUnderReordering(t *testing.T) {
 	g.erin.waitForGroup("second", 4)
 }
 
-// Delta Chat's clock cannot be set, so all others start in the past. Carol's backup precedes Erin's removal.
+// discardWaitingMail acknowledges the mail of u without reading it.
+func (u vostokUser) discardWaitingMail() {
+	u.relays.WaitUntilSettled()
+	device, err := engine.Open(u.directory, client.Options{Network: u.relays.Network()})
+	require.NoError(u.t, err)
+	mailboxes, err := profile.Read(device.Profile, (*store.Tx).ListMailboxes)
+	require.NoError(u.t, errors.Join(err, device.Close()))
+	for _, mailbox := range mailboxes {
+		login := profile.GetCredentials(mailbox)
+		require.NoError(u.t, u.relays.API().AcknowledgeMail(u.t.Context(), login, device.GetDeviceID(), api.DeviceRequest{DeviceCursor: u.relays.GetLastCursor(login)}))
+		u.relays.WaitUntil("the mailbox is empty", func() bool { return len(u.relays.FetchMail(login)) == 0 })
+	}
+}
+
+// Delta Chat's clock cannot be set, so all others start in the past. Carol's backup precedes Erin's removal, whose
+// notice is lost, so that her account record lacks it too.
 func TestMixedGroupConvergesAfter60QuietDays(t *testing.T) {
 	t.Parallel()
 	const quietPeriod = 61 * 24 * time.Hour
@@ -182,7 +201,7 @@ func TestMixedGroupConvergesAfter60QuietDays(t *testing.T) {
 			require.NoError(t, g.carol.Backup(t.Context(), path, "passphrase"))
 			g.requireChange(g.alice.RemoveGroupMember(t.Context(), g.id, g.erin.Fingerprint()))
 			g.bob.waitForGroup("first", 3)
-			g.carol.waitForGroup("first", 3)
+			g.carol.discardWaitingMail()
 			relays.Clock().Jump(quietPeriod)
 			backup, err := os.ReadFile(path)
 			require.NoError(t, err)
