@@ -216,6 +216,7 @@ func TestRestoredRelayRepeatsALookupThatNoWitnessHasAnswered(t *testing.T) {
 	require.NoError(t, err)
 	waitForCopies(relays)
 	restore()
+	waitWithRetries(relays, "the recovery has ended", func() bool { return !relays.Server(0).IsRecovering(t.Context()) })
 	relays.Stop(1)
 	_, err = relays.API().CreateAccount(t.Context(), mover)
 	require.NoError(t, err)

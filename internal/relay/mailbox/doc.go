@@ -56,8 +56,8 @@
 // misses the mail with reused UIDs. The incarnation in GET /info and XEPOCH changes, so Vostok
 // devices link again and repeat what was lost.
 //
-// A start after a crash may be on a snapshot, and skips 128 × √(the seconds since the last saved
-// clock reading), between 1,024 and 32,768 UIDs. It keeps the incarnation.
+// One node that starts after a crash may be on a snapshot, and skips 128 × √(the seconds since the
+// last saved clock reading), between 1,024 and 32,768 UIDs. It keeps the incarnation.
 //
 // # Layout
 //
