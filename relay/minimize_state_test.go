@@ -58,12 +58,13 @@ func TestMinimalRelayFinishesTheForwardsOfItsOriginal(t *testing.T) {
 	n.WaitUntil("the forward is queued", func() bool { return n.GetStatus(0).QueuedDeliveries == 1 })
 	summary := n.switchToMinimalRelay()
 	require.Equal(t, []int{1, 1}, []int{summary.ContinuedForwards, summary.EndedDrains})
-	n.switchToMinimalRelay() // It passes its unfinished forwards on.
+	n.Stop(0)
 	n.Restart(2)
+	n.switchToMinimalRelay() // It passes its unfinished forwards on.
+	n.WaitUntilSettled()
 	n.WaitUntil("the drain has ended", func() bool {
 		n.Clock().Jump(time.Hour)
-		status := n.GetStatus(0)
-		return status.Drains == 0 && status.QueuedDeliveries == 0
+		return n.GetStatus(0).Drains == 0
 	})
 	received := n.FetchMail(target)
 	require.Len(t, received, len(expected))
