@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
@@ -208,5 +209,17 @@ func TestRelayListEndsTheDrainOfAMoveLinkOnlyWithoutItsTarget(t *testing.T) {
 		d.followList(drainedAddress)
 		d.deliverChat("with the old address")
 		d.requireForwards(nil)
+	})
+}
+
+// Delta Chat forgets a handshake within a day, so a repeated join request can undo a removal.
+func TestKnownIssueListThatReplacesTheOnlyTargetRepeatsItsLastDay(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.followList(firstTarget)
+		d.deliverChat("join request")
+		d.requireForwards(nil, "join request")
+		time.Sleep(12 * time.Hour)
+		d.followList(secondTarget)
+		knownissue.ExpectFailure(d.t, len(d.settleForwards(nil)) == 0, "the new target gets mail that the earlier one has confirmed")
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -62,4 +63,15 @@ func TestFurtherFetchConfirmsNoDownload(t *testing.T) {
 	require.NoError(t, c.conn.CloseWrite())
 	_, _ = io.Copy(io.Discard, c.reader) // It returns once the session has ended.
 	require.Equal(t, []bool{false, false}, s.listFetched(3))
+}
+
+// RFC 3501 section 6.4.5 makes the FETCH set \Seen, which the operator's status takes for a download.
+func TestKnownIssueSeenFlagOfAnUnreadFetchCountsInTheStatus(t *testing.T) {
+	s := startServer(t, 2)
+	c := s.connect(loginCommand, "SELECT INBOX")
+	_, err := io.WriteString(c.conn, "a UID FETCH 1 BODY[]\r\n")
+	require.NoError(t, err)
+	_, err = c.reader.Peek(1) // The server has set the flag.
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, !s.listFetched(2)[0], "a message that the client has not read counts as fetched")
 }
