@@ -52,6 +52,8 @@ type fixture struct {
 	carryBatch func(queue.Batch) time.Duration
 	// epoch is that of every other relay.
 	epoch api.Epoch
+	// downErr, unless nil, is the error of a domain that is down.
+	downErr error
 	// isDown is nil while all domains answer.
 	isDown                    func(domain string) bool
 	deliveryCount, batchCount int
@@ -165,7 +167,7 @@ func (f *fixture) Deliver(ctx context.Context, batch queue.Batch) (queue.Reply, 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.isDown != nil && f.isDown(batch.Domain) {
-		return queue.Reply{}, errors.New("connection refused")
+		return queue.Reply{}, cmp.Or(f.downErr, errors.New("connection refused"))
 	}
 	reply := queue.Reply{HasMark: true, MessageCount: len(batch.Messages), Position: api.Position{Epoch: f.epoch, Sequence: uint64(f.batchCount + 1)}}
 	if batch.Stream != queue.StreamUpdate {

@@ -10,6 +10,7 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
@@ -140,5 +141,16 @@ func TestForwardsAndHeldUpdatesTakeTurns(t *testing.T) {
 			}
 			require.InDelta(t, count/2, forwardCount, count/5, "forwards in the first half")
 		})
+	})
+}
+
+func TestOverloadedRelayIsListedAsDownOnlyAfterTheThreshold(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.synchronize(func() { f.downErr = network.ErrOverloaded })
+		f.setDown(func(domain string) bool { return domain == slowDomain })
+		f.putSlowUploads(&slowPath{numbers: map[string]int{}}, 1, timing.OutageThreshold/2)
+		require.Empty(t, f.getStatus(0).Down)
+		time.Sleep(timing.OutageThreshold)
+		require.Contains(t, f.getStatus(0).Down, slowDomain)
 	})
 }
