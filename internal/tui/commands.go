@@ -142,8 +142,12 @@ func (s *Session) deleteContact(confirmation string) error {
 	if name := m.getName(m.selected.contact); !strings.EqualFold(confirmation, name) {
 		return fmt.Errorf("to delete the contact and all messages, type /delete-contact %s", name)
 	}
-	contact := m.selected.contact
-	s.enqueueLine(func(context.Context) (string, error) { return "", s.device.DeleteContact(contact) })
+	// The deletion needs no download, but must follow the earlier lines, which may write to the contact.
+	if contact := m.selected.contact; s.input.pendingCount > 0 {
+		s.enqueueLine(func(context.Context) (string, error) { return "", s.device.DeleteContact(contact) })
+	} else if err := s.device.DeleteContact(contact); err != nil {
+		return err
+	}
 	m.chats = slices.DeleteFunc(m.chats, func(entry chat) bool { return entry.id == m.selected })
 	m.selectChat(0)
 	return nil

@@ -18,6 +18,8 @@ type inputQueue struct {
 	submission engine.DeferredSubmission
 	// lastDone is closed once all lines have run. It is nil before the first, and belongs to the goroutine of Run.
 	lastDone chan struct{}
+	// pendingCount is the number of lines whose result is not shown yet. It belongs to the same goroutine.
+	pendingCount int
 	// exitCtx ends when the screen no longer shows results.
 	exitCtx context.Context
 	exit    context.CancelFunc
@@ -38,6 +40,7 @@ func (s *Session) enqueueLine(task func(context.Context) (notice string, err err
 	queue, origin := s.input, s.model.selected
 	line, previousDone, done := s.model.drafts[origin].getText(), queue.lastDone, make(chan struct{})
 	queue.lastDone = done
+	queue.pendingCount++
 	go func() {
 		defer close(done)
 		if previousDone != nil {
@@ -45,6 +48,7 @@ func (s *Session) enqueueLine(task func(context.Context) (notice string, err err
 		}
 		notice, err := task(queue.submission.Attach(queue.exitCtx))
 		update := func(m *model) {
+			queue.pendingCount--
 			if m.notice = cmp.Or(notice, m.notice); err != nil {
 				m.notice, m.drafts[origin] = err.Error(), editor{line + m.drafts[origin].before, m.drafts[origin].after}
 			}
