@@ -19,3 +19,7 @@ The confirmation of the device's clock before a retirement is gone, because no r
 **A lost drain whose end has passed** is repeated instead of retired. Retiring it needs a correct clock, and cannot be undone. It gets targets only if the list is unchanged.
 
 **Work that cannot finish.** An unconfirmed drain at a dead relay keeps the state `saved`. That ends after 30 days of failed requests, as any drain does. `move --wait` does not wait for it.
+
+**The cost of many drains.** Each drain's request, reply and login loaded the whole account, so a move's work grew with the square of their number. Replies now share
+a transaction, the locator is written once, and logins use a cached state. The 60th move in a row took 449 to 532 ms in three alternating runs, against 722 to 814 ms at
+013c8072 and 279 to 322 ms at 8252bf8. The first took 196 to 257 ms, against 161 to 193 ms. Each drain still needs a login and a request, because each move changes its targets.
