@@ -177,9 +177,11 @@ func TestGroupMessageAfterAnUnknownDeletionKeepsTheContactOnBothDevices(t *testi
 	phone := laptop.linkSibling()
 	syncInTurn(laptop, phone)
 	require.NoError(t, phone.DeleteContact(bob.Fingerprint()))
+	syncInTurn(phone)
 	laptop.relays.Clock().Jump(time.Minute)
-	laptop.sendDraft(types.Draft{Group: group.ID, Text: "2"})
-	syncInTurn(phone, laptop, phone)
+	_, err := laptop.QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "2"})
+	require.NoError(t, err)
+	syncInTurn(laptop, phone, laptop)
 	phone.expectContactCount(2)
 	laptop.expectContactCount(2)
 }

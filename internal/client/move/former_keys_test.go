@@ -10,6 +10,8 @@ import (
 
 // The move to spare is the first over 30 days after the hidden one, and second still holds the update for carol.
 func TestHolderFromBeforeAKeyRotationSendsNothingAfterABlock(t *testing.T) {
+	// A kill copies the disk file by file, so it must not meet the compactions that follow a jump. No timer is due at this offset.
+	const expiryDuration = time.Minute + 7*time.Millisecond
 	for name, test := range map[string]struct{ settings, fault string }{
 		"holder answers":   {"", ""},
 		"holder is down":   {"", "kill second for=20m"},
@@ -19,9 +21,12 @@ func TestHolderFromBeforeAKeyRotationSendsNothingAfterABlock(t *testing.T) {
 			runScriptExemptingReach(t, test.settings+offlineMover, "carol", func(w *simtest.World) {
 				runSteps(t, w, "move alice new now retire_locator")
 				time.Sleep(10 * time.Minute)
-				runSteps(t, w, "sync carol", "jump 26d", "kill far for=45m", "move alice second now")
+				runSteps(t, w, "sync carol", "jump 26d")
+				time.Sleep(expiryDuration)
+				runSteps(t, w, "kill far for=45m", "move alice second now")
 				time.Sleep(10 * time.Minute)
-				if runSteps(t, w, "jump 5d"); test.fault != "" {
+				runSteps(t, w, "jump 5d")
+				if time.Sleep(expiryDuration); test.fault != "" {
 					runSteps(t, w, test.fault)
 				}
 				runSteps(t, w, "move alice spare now", "block alice carol", "sync alice")
