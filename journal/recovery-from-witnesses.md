@@ -54,3 +54,7 @@ Measured by `TestMoveCostsTheRelaysTheExpectedOperations`, for all relays togeth
 
 Three of the five operations are the position, which the copies of a busy relay share. By calculation, a shutdown with 350,000 movers stores 270 MB on each witness instead of 90 MB, and a scan
 reads 12 records per account instead of 6. The delivery of updates is unchanged.
+
+## A regression: an earlier installation's copies
+
+An independent test of these fixes deleted a relay's store, set it up again with the same keys, and restored a backup of the second installation. The first one's shutdown notice and blocks returned. A new store had no base revision, so any copy was newer. A store now takes its time of creation as that revision. `TestRestoreIgnoresTheSettingsOfAnEarlierInstallation` shows it.

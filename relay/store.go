@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"io/fs"
 	"syscall"
+	"time"
 
 	"example.org/vostok/internal/relay/listener"
 	"example.org/vostok/internal/relay/replica"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/relay/store/segment"
+	"example.org/vostok/internal/relay/witness"
 )
 
 const (
@@ -64,7 +66,7 @@ func openUnconvertedStore(ctx context.Context, config Config, options Options) (
 		err = fmt.Errorf("the store in %s belongs to a three-node relay; it needs its %s, or `vostok relay node detach`", config.Directory, membershipFileName)
 	}
 	if err == nil {
-		err = checkDomain(ctx, database, config.Domain)
+		err = checkDomain(ctx, database, config.Domain, storeOptions.Clock.Now())
 	}
 	if err == nil && !storeOptions.MustExist {
 		err = errors.Join(storeOptions.FS.MkdirAll(marker, 0o700), segment.SyncDirectory(storeOptions.FS, storeOptions.FS.PathDir(marker)))
@@ -88,7 +90,7 @@ func describeStoreError(config Config, err error) error {
 
 // prepareStore makes database ready for the services of the relay at domain.
 func prepareStore(ctx context.Context, database *store.Store, domain string) error {
-	if err := checkDomain(ctx, database, domain); err != nil {
+	if err := checkDomain(ctx, database, domain, time.Time{}); err != nil {
 		return err
 	}
 	if err := errors.Join(database.Migrate(ctx, listMigrations(domain)), database.DiscardPendingBodies(ctx)); err != nil {
@@ -104,13 +106,15 @@ func prepareStore(ctx context.Context, database *store.Store, domain string) err
 	})
 }
 
-// checkDomain records domain in a new store, and refuses one of another domain.
-func checkDomain(ctx context.Context, database *store.Store, domain string) error {
+// checkDomain records domain in a new store, and refuses one of another domain. The witness copies
+// from before createdAt then belong to an earlier installation with the same keys.
+func checkDomain(ctx context.Context, database *store.Store, domain string, createdAt time.Time) error {
 	return database.Update(ctx, func(tx *store.Tx) error {
 		key := store.NewKey(store.TableRelay)
 		stored, found, err := tx.Get(key)
 		if !found {
 			tx.Set(key, []byte(domain))
+			witness.IgnoreCopiesBefore(tx, createdAt)
 		} else if string(stored) != domain {
 			return fmt.Errorf("domain is %s, but the store belongs to %s", domain, stored)
 		}

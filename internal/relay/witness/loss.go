@@ -114,13 +114,20 @@ func IsRecovering(reader store.Reader) (bool, error) {
 	return isOutdated || lost.needsScan(), errors.Join(outdatedErr, err)
 }
 
+// IgnoreCopiesBefore makes the values of a store without revisions count as being from wallTime, unless that is zero.
+func IgnoreCopiesBefore(tx *store.Tx, wallTime time.Time) {
+	if revision := wallTime.UnixMicro(); revision > 0 {
+		tx.SetUint(buildBaseRevisionKey(), uint64(revision))
+		tx.SetUint(buildLastRevisionKey(), uint64(revision))
+	}
+}
+
 // MigrateRevisions is the step to store format 6. The store has every change up to savedAt, the
 // wall clock's time of one of its commits, except for what it has lost if hasLostCommits.
 func MigrateRevisions(tx *store.Tx, savedAt time.Time, hasLostCommits bool) error {
 	_, isOutdated, err := tx.Get(buildOutdatedKey())
-	if revision := savedAt.UnixMicro(); revision > 0 && !isOutdated {
-		tx.SetUint(buildBaseRevisionKey(), uint64(revision))
-		tx.SetUint(buildLastRevisionKey(), uint64(revision))
+	if !isOutdated {
+		IgnoreCopiesBefore(tx, savedAt)
 	}
 	if err != nil || !isOutdated && !hasLostCommits {
 		return err
