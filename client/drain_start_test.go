@@ -28,9 +28,13 @@ func (d *recordingDevice) requireSavedUntilSync(oldLogin api.Credentials, endFau
 	require.Equal(f.t, client.ChangeStateSaved, d.announcedState)
 
 	endFault()
-	d.requireSync()
-	drain, err := f.API().GetDrain(f.t.Context(), oldLogin)
-	require.NoError(f.t, err)
+	var drain api.DrainStatus
+	// Sync gives a relay that has been failing only a second, which a busy machine can exceed.
+	f.WaitUntil("a sync has started the drain", func() bool {
+		d.requireSync()
+		drain, err = f.API().GetDrain(f.t.Context(), oldLogin)
+		return err == nil
+	})
 	require.Equal(f.t, result.Addresses, drain.ForwardTo)
 	require.Equal(f.t, client.ChangeStateServed, d.requireStatus().State)
 	require.Equal(f.t, client.ChangeStateServed, d.announcedState)

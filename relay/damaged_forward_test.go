@@ -2,34 +2,37 @@ package relay_test
 
 import (
 	"bytes"
-	"os"
-	"slices"
+	"encoding/binary"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/format/pgpmime"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/relay/relaytest"
 )
 
-func TestDrainForwardsAgainWhatItsTargetHasDamaged(t *testing.T) {
+func TestIrreparableForwardsLeaveTheQueueAndAreReported(t *testing.T) {
 	t.Parallel()
 	relays := relaytest.Start(t, 2, relaytest.Options{})
-	mover, target := relays.CreateAccount(0), relays.CreateAccount(1)
-	mail := submitMails(t, relays, mover, 1)[0]
-	_, err := relays.API().PutDrain(t.Context(), mover, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
+	owner, target := relays.CreateAccount(0), relays.CreateAccount(1)
+	submitDamagedMail(t, relays, relays.CreateAccount(0), owner.Address)
+	streamed := pgpmime.Envelope{
+		From: owner.Address, MessageID: pgpmime.NewMessageID(), KeyPackets: [][]byte{{0xc1, 1, 3}},
+		Payload: append(binary.BigEndian.AppendUint32([]byte{0xd2, 0xff}, queue.MediumBytes), bytes.Repeat([]byte{1}, queue.MediumBytes)...),
+	}.Encode()
+	require.NoError(t, relays.SubmitMail(owner, streamed, owner.Address))
+	flipStoredByte(t, relays.Config(0).Directory, streamed[len(streamed)-400:][:200])
+	status, err := relays.API().PutDrain(t.Context(), owner, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
 	require.NoError(t, err)
-	relays.WaitUntil("the target has the mail", func() bool { return len(relays.FetchMail(target)) == 1 })
-	relays.WaitUntilSettled()
-	relays.Stop(1)
-	path, content, offset := findStoredMail(t, relays.Config(1).Directory, mail)
-	content[offset] ^= 1
-	require.NoError(t, os.WriteFile(path, content, 0o600))
-	relays.Restart(1)
-	relays.WaitUntil("the target has an intact copy", func() bool {
-		relays.Clock().Jump(time.Minute)
-		return slices.ContainsFunc(relays.FetchMail(target), func(fetched []byte) bool { return bytes.HasSuffix(fetched, mail) })
+	relays.WaitUntil("no forward is pending", func() bool {
+		status, err = relays.API().GetDrain(t.Context(), owner)
+		return err == nil && !status.HasBacklog && status.PendingCount == 0
 	})
+	if !strings.Contains(status.Problem, "554 5.3.0") {
+		t.Errorf("the drain's problem is %q, expected a refusal for damage", status.Problem)
+	}
 }

@@ -31,9 +31,10 @@ var threeWitnesses = []string{"one.test", "two.test", "three.test"}
 
 // recordNetwork has the record stores of all other relays.
 type recordNetwork struct {
-	mutex   sync.Mutex
-	records map[string]map[record.Key]*record.Record
-	down    []string
+	mutex        sync.Mutex
+	records      map[string]map[record.Key]*record.Record
+	down         []string
+	refusesLarge bool
 }
 
 func (n *recordNetwork) setDown(domains ...string) {
@@ -55,6 +56,8 @@ func (n *recordNetwork) exchange(_ context.Context, operations []api.RecordOpera
 			results[index].Error = api.Errorf(api.CodeUnavailable, "no answer")
 		case operation.Write == nil:
 			results[index].Record = stored
+		case len(operation.Write.Ciphertext) > 16<<10 && n.refusesLarge:
+			results[index].Error = api.Errorf(api.CodeForbidden, "over half of the quota")
 		case stored != nil && stored.Sequence >= operation.Write.Sequence:
 			results[index] = api.RecordResult{Record: stored, Error: api.Errorf(api.CodeConflict, "conflict")}
 		default:
@@ -381,5 +384,17 @@ func TestPublishedPositionCoversACommitWithoutACopy(t *testing.T) {
 		require.NoError(t, r.options.checkLastPosition(t.Context(), network.getRecord, "two.test", r.options.Store.GetPosition()))
 		_, isOutdated := errors.AsType[*OutdatedError](r.options.checkLastPosition(t.Context(), network.getRecord, "two.test", snapshotEnd))
 		require.True(t, isOutdated)
+	})
+}
+
+func TestLargeCopyThatAWitnessRefusesHoldsBackNoOther(t *testing.T) {
+	runWithNetwork(t, func(t *testing.T, network *recordNetwork) {
+		network.refusesLarge = true
+		r := newTestRelay(t, network, "one.test").restart()
+		r.setValue(testSetting, string(make([]byte, 20<<10)))
+		r.setValue(FormatName(testKind, existing), "banned")
+		copies, _ := r.readCopies(t.Context(), []string{"one.test"}, []string{FormatName(testKind, existing)})
+		require.Equal(t, "banned", string(copies[0].value))
+		r.stop()
 	})
 }

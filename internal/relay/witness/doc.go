@@ -25,7 +25,8 @@
 //   - Of an account: the password's hash unless the relay has issued the name, the restriction,
 //     the drain, and the subscription.
 //   - Of the relay: the shutdown notice, the postmaster's key, the blocked domains, the sign-up
-//     mode and the invitations. A value above 128 KiB gets no copy.
+//     mode and the invitations. A value above 128 KiB gets no copy, nor does a large one
+//     on a witness whose quota is half used.
 //
 // The transaction that changes a value stores its revision, and adds it to an outbox, where it stays
 // until every witness has it. Nothing waits for these writes. A copy is applied only if its revision is

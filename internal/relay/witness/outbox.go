@@ -24,6 +24,9 @@ const (
 	trimDelay        = 10 * time.Second
 	maxTrimmedCopies = 4096
 
+	// A witness admits a large record only within half of its quota. Such a copy must not hold back the small ones.
+	largeCopyBytes = 8 << 10
+
 	outboxVersion = 1
 )
 
@@ -159,7 +162,7 @@ func (w *outboxWriter) startExchange(ctx context.Context, current cursor, positi
 	})
 }
 
-// writeCopies returns the number of leading entries that the witness at domain has. position covers their commits.
+// writeCopies returns the number of leading entries that the witness at domain has, or has refused for their size. position covers their commits.
 func (c *Copies) writeCopies(ctx context.Context, domain string, position api.Position, entries []namedCopy) (writtenCount int) {
 	var operations []api.RecordOperation
 	for _, entry := range append([]namedCopy{c.options.buildPositionCopy(position)}, entries...) {
@@ -168,8 +171,12 @@ func (c *Copies) writeCopies(ctx context.Context, domain string, position api.Po
 		operations = append(operations, api.RecordOperation{Relay: domain, Key: signer.Key(), Write: &sealed})
 	}
 	for index, result := range c.options.Exchange(ctx, operations) {
-		if result.Error != nil && result.Error.Code != api.CodeConflict {
-			break
+		switch {
+		case result.Error == nil || result.Error.Code == api.CodeConflict:
+		case result.Error.Code == api.CodeForbidden && index > 0 && len(entries[index-1].value) > largeCopyBytes:
+			c.options.Logger.Warn("a witness has no room for the copy of a setting; make a backup", "witness", domain, "name", entries[index-1].name, "error", result.Error)
+		default:
+			return writtenCount
 		}
 		writtenCount = index
 	}
