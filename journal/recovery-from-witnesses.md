@@ -58,3 +58,13 @@ reads 12 records per account instead of 6. The delivery of updates is unchanged.
 ## A regression: an earlier installation's copies
 
 An independent test of these fixes deleted a relay's store, set it up again with the same keys, and restored a backup of the second installation. The first one's shutdown notice and blocks returned. A new store had no base revision, so any copy was newer. A store now takes its time of creation as that revision. `TestRestoreIgnoresTheSettingsOfAnEarlierInstallation` shows it.
+
+## A regression: one refused copy stopped the outbox
+
+A witness admits a record above 16 KiB only within half of its quota. The same test made the copy of 450 invitations that large, and no later ban or account was copied. The outbox now passes a large copy that a witness refuses, and logs that. `TestLargeCopyThatAWitnessRefusesHoldsBackNoOther` shows it.
+
+It found three more effects, which remain:
+
+- `013c8072` cannot read the generation record of version 2. Going back to it with a copy of the directory, instead of `relay restore`, can reuse UIDs. A fix needs the list of witnesses in a record of its own.
+- The UID skips of some 65 crashes exceed that of a restore, if the restored relay reaches no witness.
+- A store that was restored before the upgrade counts as having lost commits. That is intended, but if its only witness has died, chosen names are deferred until `relay accept-damage --accept-loss`.

@@ -26,7 +26,7 @@ func addDeliveryStates(tx *store.Tx, messages []types.Message) error {
 		case summary.Delay != "" || summary.FailedCount > summary.CancelledCount:
 			message.Delivery, message.DeliveryReason = types.DeliveryWaiting, cmp.Or(summary.Delay, summary.Failure)
 		// A cancellation ends the queries, but the user's relay may still deliver what it has queued.
-		case summary.PendingCount+summary.AssumedCount > 0, summary.Count > 0 && summary.CancelledCount == summary.Count:
+		case summary.PendingCount+summary.AssumedCount+summary.AbandonedCount > 0, summary.Count > 0 && summary.CancelledCount == summary.Count:
 			message.Delivery = types.DeliveryUnconfirmed
 		default:
 			message.Delivery = types.DeliveryDelivered

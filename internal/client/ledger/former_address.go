@@ -43,8 +43,19 @@ func (d *decider) precedesMove() bool {
 
 // mayBeFetchedAtFormerAddress reports whether the former relay's answer can still turn into "fetched" for a fetch from before the move.
 func (d *decider) mayBeFetchedAtFormerAddress() bool {
-	isExpired := !d.FormerStoredAt.IsZero() && !d.computeDueTime(d.FormerStoredAt, fetchReportDelay).After(d.input.Now)
-	return !isExpired && d.precedesMove() && (d.hasFormerStatus(api.DeliveryStored) || d.hasFormerStatus(api.DeliveryRetryAfter))
+	return d.isFormerRelayInterrupted() ||
+		!d.hasFormerWaitExpired() && d.precedesMove() && (d.hasFormerStatus(api.DeliveryStored) || d.hasFormerStatus(api.DeliveryRetryAfter))
+}
+
+func (d *decider) hasFormerWaitExpired() bool {
+	return !d.FormerStoredAt.IsZero() && !d.computeDueTime(d.FormerStoredAt, fetchReportDelay).After(d.input.Now)
+}
+
+// isFormerRelayInterrupted reports whether an outage has begun during waitForFormerRelay. A recipient who
+// may show a repeat again gets none until that wait has expired.
+func (d *decider) isFormerRelayInterrupted() bool {
+	return d.input.MayShowRepeats && !d.FormerStoredAt.IsZero() && !d.hasFormerWaitExpired() && d.Receipt.Address != "" &&
+		!d.isListed(d.Receipt.Address) && d.getReceiptDomainState() == api.DomainDown
 }
 
 // waitForFormerRelay keeps the receipt at the former address, and asks again daily.
@@ -58,7 +69,7 @@ func (d *decider) waitForFormerRelay() {
 
 // isWaitingForFormerRelay reports whether waitForFormerRelay still applies.
 func (d *decider) isWaitingForFormerRelay() bool {
-	return !d.FormerStoredAt.IsZero() && d.State == StateDelivered && d.findFormerAddress() != ""
+	return !d.FormerStoredAt.IsZero() && d.State == StateDelivered && (d.findFormerAddress() != "" || d.isFormerRelayInterrupted())
 }
 
 // isAssumedFetched reports whether a recipient who may show a repeat again has left a stock relay that still runs, long after it took

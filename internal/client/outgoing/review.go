@@ -206,7 +206,7 @@ func (r *reviewer) updateState(message *store.Message) error {
 	}
 	if message.From == "" && summary.Count > 0 && summary.CancelledCount == summary.Count {
 		err = r.publishCancellation(*message)
-	} else if summary.ClosedCount > 0 && summary.ClosedCount+summary.CancelledCount == summary.Count {
+	} else if summary.ClosedCount > 0 && summary.ClosedCount+summary.CancelledCount == summary.Count && (summary.AbandonedCount == 0 || !r.isShown(*message)) {
 		if summary.CancelledCount > 0 {
 			err = chat.DropUnsentRecipients(r.tx, message.ID)
 		}

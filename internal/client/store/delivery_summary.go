@@ -13,6 +13,8 @@ type DeliverySummary struct {
 	RefusedCount, CancelledCount, FailedCount int
 	// AssumedCount is the number of open handovers with ledger.Delivery.IsAssumed or IsUnverified.
 	AssumedCount int
+	// AbandonedCount is the number of deliveries that were cancelled after their submission, without evidence of their arrival.
+	AbandonedCount int
 	// Failure is the reason of a refusal, and Delay that of a pending one.
 	Failure, Delay string
 }
@@ -22,11 +24,13 @@ const isAssumedDelivery = "state = 'delivered' AND (record ->> 'is_assumed' OR r
 const selectSummaries = `SELECT message, count(*), count(*) FILTER (WHERE is_queued AND state = 'pending'), count(*) FILTER (WHERE state = 'pending'),
 		count(*) FILTER (WHERE state IN ('refused', 'cancelled') AND reason != ''), count(*) FILTER (WHERE state IN ('refused', 'cancelled')),
 		count(*) FILTER (WHERE state = 'cancelled'), count(*) FILTER (WHERE state = 'closed'), count(*) FILTER (WHERE ` + isAssumedDelivery + `),
+		count(*) FILTER (WHERE state = 'cancelled' AND record ->> 'is_new' IS NULL AND record ->> 'is_unsent' IS NULL),
 		coalesce(max(reason) FILTER (WHERE state IN ('refused', 'cancelled')), ''), coalesce(max(reason) FILTER (WHERE state = 'pending'), '')
 	FROM deliveries WHERE contact != '' AND `
 
 func decodeSummary(row rowScanner) (s DeliverySummary, err error) {
-	err = row.Scan(&s.Message, &s.Count, &s.QueuedCount, &s.PendingCount, &s.RefusedCount, &s.FailedCount, &s.CancelledCount, &s.ClosedCount, &s.AssumedCount, &s.Failure, &s.Delay)
+	err = row.Scan(&s.Message, &s.Count, &s.QueuedCount, &s.PendingCount, &s.RefusedCount, &s.FailedCount, &s.CancelledCount, &s.ClosedCount, &s.AssumedCount,
+		&s.AbandonedCount, &s.Failure, &s.Delay)
 	return s, err
 }
 
