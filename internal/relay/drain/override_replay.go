@@ -83,12 +83,30 @@ func (s *Service) replaySkippedMail(tx *store.Tx, current *state) {
 }
 
 // GetDeliveredUID returns the UID through which the mail of owner has reached another of the user's addresses, or 0.
+// It is 0 for a user with several devices, since one that was offline may not know that address.
 func (s *Service) GetDeliveredUID(reader store.Reader, owner address.Address) (uint32, error) {
 	current, err := s.loadState(reader, owner)
 	if err != nil {
 		return 0, err
 	}
-	return s.computeDeliveredUID(reader, current)
+	uid, err := s.computeDeliveredUID(reader, current)
+	if err != nil || uid == 0 {
+		return 0, err
+	}
+	if hasOwnMail, err := s.hasOwnMail(reader, current); err != nil || hasOwnMail {
+		return 0, err
+	}
+	return uid, nil
+}
+
+// hasOwnMail reports whether the mailbox has mail from its user. Delta Chat sends that only for other devices.
+func (s *Service) hasOwnMail(reader store.Reader, current *state) (isFound bool, _ error) {
+	ownAddresses := append(current.listTargets(), current.owner)
+	err := s.options.Mailboxes.Scan(reader, current.owner, 0, func(message mailbox.Message) (bool, error) {
+		isFound = slices.Contains(ownAddresses, message.From) || computeDestination(message.From) == current.destination
+		return !isFound, nil
+	})
+	return isFound, err
 }
 
 func (s *Service) computeDeliveredUID(reader store.Reader, current *state) (uint32, error) {

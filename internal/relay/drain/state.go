@@ -175,10 +175,14 @@ func (s *state) setTargets(forwardTo []address.Address, nextUID uint32) (isRepla
 	return isReplay
 }
 
+func computeDestination(recipient address.Address) uint64 {
+	digest := sha256.Sum256([]byte(recipient))
+	return binary.BigEndian.Uint64(digest[:]) | 1
+}
+
 func (s *state) recordDestination() {
 	if len(s.targets) > 0 {
-		digest := sha256.Sum256([]byte(s.targets[0].address))
-		s.destination = binary.BigEndian.Uint64(digest[:]) | 1
+		s.destination = computeDestination(s.targets[0].address)
 		s.isLocalMove = slices.ContainsFunc(s.targets, func(entry target) bool { return entry.address.Domain() == s.owner.Domain() })
 	}
 }
