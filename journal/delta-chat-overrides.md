@@ -25,10 +25,13 @@ The app forgets a deleted handshake at its next daily housekeeping, and any othe
 
 | Change | The new target gets |
 |---|---|
-| An earlier target stays | What that has not confirmed |
+| An earlier target stays | What that has not confirmed. If it is removed later, also the mail of the day before the addition. |
 | A relay list replaces the target | The same, and the mail of the day before the list was signed. The app stops fetching before the list arrives. |
 | An operator or a move link replaces it | Everything, since the earlier target may have been wrong |
-| The earlier target's relay is down for a minute within 15 minutes of the change | Everything. The queue needs up to 5 minutes to notice an outage, and a repeat is better than a loss. |
+| The earlier target's relay is down for a minute, or has no such mailbox, within 15 minutes of the change | Everything. The queue needs up to 5 minutes to notice an outage, and a repeat is better than a loss. |
 
-So a join request of the last day can still be repeated when one list replaces the only target. A shorter period would lose mail if the device's clock is ahead and its update is late.
-A relay that works for other relays but is blocked for the user counts as having delivered its mail; `relay forward` to a further address sends that again.
+So a join request of the last day can still be repeated when the earlier target is removed. A shorter period would lose mail if the device's clock is ahead and its update is late.
+A relay that works for other relays but is blocked for the user counts as having delivered its older mail; `relay forward` to a further address sends that again.
+
+We hoped that the sender address of the list would show whether the app can reach the earlier target. Core 2.62 sends it from the added address, whether or not the earlier one works.
+A delivery query does not tell either: it hides a fetch for a week.

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"time"
 
+	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/deliveries"
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/federation"
 	"example.org/vostok/internal/relay/httpd"
@@ -53,12 +56,17 @@ func (s *Server) buildMailboxServices(ctx context.Context, set *services) error 
 
 func (s *Server) buildDrainServices(set *services) {
 	logger := s.options.Logger
+	var prober *deliveries.Service
 	set.drains = drain.New(drain.Options{
+		ProbeMailbox: func(ctx context.Context, recipient address.Address) api.DeliveryAnswer {
+			return prober.ProbeMailbox(ctx, recipient)
+		},
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: set.expiryClock, Logger: logger,
 		Duration: time.Duration(s.config.Retention.Drain), AdmitRecipients: set.gate.AdmitCopies, GetClosingDate: shutdown.GetClosingDate,
 		GetClosingExpiry: shutdown.GetClosingExpiry,
 		MemoryBytes:      s.config.Limits.GetMemoryBytes() / drainMemoryDivisor,
 	})
+	prober = deliveries.New(s.buildDeliveriesOptions(set)) // It needs the drains.
 	set.queue.WatchLosses(set.drains.NoteLoss)
 	set.routes = append(set.routes, httpd.DrainAPI{Drains: set.drains}.ListRoutes()...)
 	set.shutdown = shutdown.New(shutdown.Options{

@@ -61,6 +61,8 @@ type Options struct {
 	// AdmitRecipients, unless nil, limits the rate of the copies that a drain makes
 	// beyond the first of each message. Those over the limit wait.
 	AdmitRecipients func(owner address.Address, recipientCount int) error
+	// ProbeMailbox, unless nil, returns the present answer of recipient's relay about a delivery that does not exist.
+	ProbeMailbox func(ctx context.Context, recipient address.Address) api.DeliveryAnswer
 	// MemoryBytes, unless zero, lowers the limit on the memory for the targets of all
 	// drains. Beyond it, a forward reads the row of its drain.
 	MemoryBytes int64
@@ -70,12 +72,13 @@ type Options struct {
 // They return an [*api.Error] for a request that they refuse, and return only
 // after their effect is durable.
 type Service struct {
-	options      Options
-	timers       *schedule.Schedule
-	retiresFrom  time.Time
-	prefetches   sync.Map // address.Address -> prefetchedMail
-	countCache   countCache
-	wakeLossScan chan struct{}
+	options        Options
+	timers         *schedule.Schedule
+	retiresFrom    time.Time
+	prefetches     sync.Map // address.Address -> prefetchedMail
+	countCache     countCache
+	wakeLossScan   chan struct{}
+	relianceChecks chan relianceCheck
 	// These are nil without KeepCopies.
 	copies    *witness.Copies
 	wallClock *clock.Clock
@@ -93,7 +96,7 @@ func New(options Options) *Service {
 	s := &Service{
 		options: options, routes: keytable.NewCache[route](int(min(cmp.Or(options.MemoryBytes, maxMemoryBytes), maxMemoryBytes))),
 		retiresFrom:  options.Clock.Now().Add(options.Duration / startGraceDivisor),
-		wakeLossScan: make(chan struct{}, 1),
+		wakeLossScan: make(chan struct{}, 1), relianceChecks: make(chan relianceCheck, maxRelianceChecks),
 	}
 	s.NoteLoss() // The previous run may have ended before its scan.
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
@@ -116,6 +119,9 @@ func (s *Service) Run(ctx context.Context) error {
 	var scanner sync.WaitGroup
 	defer scanner.Wait()
 	scanner.Go(func() { s.preloadRoutes(ctx); s.runLossScans(ctx) })
+	for range relianceCheckerCount {
+		scanner.Go(func() { s.runRelianceChecks(ctx) })
+	}
 	return s.timers.Run(ctx)
 }
 
@@ -231,7 +237,7 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 		if !current.isActive() {
 			return nil
 		}
-		s.replaySkippedMail(tx, current)
+		s.replaySkippedMail(tx, current, nil)
 		if err := errors.Join(s.extendWhileInUse(tx, current), s.forwardBacklog(tx, current, prefetched)); err != nil {
 			return err
 		}

@@ -182,7 +182,7 @@ func (s *Service) FollowRelayList(tx *store.Tx, owner address.Address, addresses
 		case !current.isActive():
 			return nil
 		case current.ownerPhase == phaseDraining:
-			current.deliveredUID, err = s.computeDeliveredUID(tx, current)
+			current.deliveredUID, current.deliveredTo, err = s.computeDeliveredUID(tx, current)
 		case hasListedTarget: // The app has added it with a move link, and may remove owner next.
 			current.ownerPhase = phaseActive
 			return nil

@@ -2,22 +2,22 @@ package drain_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
-	"example.org/vostok/internal/relay/store"
 )
 
 func (d *scriptedDrain) requireDeliveredUID(expected uint32) {
 	d.t.Helper()
-	d.View(func(reader store.Reader) error {
-		uid, err := d.drains.GetDeliveredUID(reader, drainedAddress)
-		require.Equal(d.t, expected, uid)
-		return err
-	})
+	uid, err := d.drains.FindDeliveredUID(d.t.Context(), drainedAddress)
+	require.NoError(d.t, err)
+	require.Equal(d.t, expected, uid)
 }
 
 func TestNoMailCountsAsDeliveredToASecondDevice(t *testing.T) {
@@ -36,4 +36,70 @@ func TestNoMailCountsAsDeliveredToASecondDevice(t *testing.T) {
 			d.requireDeliveredUID(0)
 		})
 	}
+}
+
+// failFirstTarget sets the cause with which the probes of firstTarget are answered.
+func (d *scriptedDrain) failFirstTarget(cause api.DeliveryCause) {
+	d.runLocked(func() { d.probeCauses = map[address.Address]api.DeliveryCause{firstTarget: cause} })
+}
+
+func TestMailOfAFailedTargetDoesNotCountAsDelivered(t *testing.T) {
+	for _, cause := range []api.DeliveryCause{api.CauseDomainDown, api.CauseNoMailbox} {
+		runScriptedDrain(t, func(d *scriptedDrain) {
+			d.followList(firstTarget)
+			d.deliverChat("unfetched")
+			d.requireForwards(nil, "unfetched")
+			d.requireDeliveredUID(1)
+			d.failFirstTarget(cause)
+			d.requireDeliveredUID(0)
+			d.followList(firstTarget, drainedAddress) // The list may precede the app's first search.
+			d.requireDeliveredUID(0)
+		})
+	}
+}
+
+func TestSkippedMailIsForwardedIfTheEarlierTargetHasNoMailbox(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.followList(firstTarget)
+		d.deliverChat("unfetched")
+		d.requireForwards(nil, "unfetched")
+		d.failFirstTarget(api.CauseNoMailbox)
+		d.followList(firstTarget, secondTarget)
+		d.requireForwards(nil, "unfetched")
+		d.followList(secondTarget)
+		time.Sleep(time.Hour)
+		d.requireForwards(nil)
+	})
+}
+
+func TestLastDayOfSkippedMailIsForwardedWhenTheEarlierTargetIsRemoved(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.followList(firstTarget)
+		d.deliverChat("old")
+		d.requireForwards(nil, "old")
+		time.Sleep(2 * day)
+		d.deliverChat("recent")
+		d.requireForwards(nil, "recent")
+		d.followList(firstTarget, secondTarget)
+		d.deliverChat("later")
+		d.requireForwards(nil, "later", "later")
+		time.Sleep(3 * day)
+		d.followList(secondTarget)
+		d.requireForwards(nil, "recent")
+		time.Sleep(time.Hour)
+		d.requireForwards(nil)
+	})
+}
+
+// A relay that is blocked for the user alone answers every probe.
+func TestKnownIssueOlderMailAtABlockedTargetIsNotForwardedAgain(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.followList(firstTarget)
+		d.deliverChat("unfetched")
+		d.requireForwards(nil, "unfetched")
+		time.Sleep(2 * day)
+		d.followList(firstTarget, secondTarget)
+		d.followList(secondTarget)
+		knownissue.ExpectFailure(d.t, len(d.settleForwards(nil)) == 1, "the new target lacks mail that the app could not fetch from the earlier one")
+	})
 }

@@ -132,6 +132,7 @@ func TestAddedTargetOfAnOverrideGetsOnlyUnconfirmedMail(t *testing.T) {
 		d.followList(firstTarget)
 		d.deliverChat("confirmed")
 		d.requireForwards(nil, "confirmed")
+		time.Sleep(2 * day)
 		d.deliverChat("pending")
 		d.followList(firstTarget, secondTarget)
 		d.requireForwards(nil, "pending", "pending")
@@ -161,12 +162,14 @@ func TestSkippedMailIsForwardedIfTheEarlierTargetIsDead(t *testing.T) {
 		d.followList(firstTarget)
 		d.deliverChat("confirmed")
 		d.requireForwards(nil, "confirmed")
+		time.Sleep(2 * day)
 		d.followList(firstTarget, secondTarget)
 		d.followList(secondTarget)
 		d.requireForwards(nil)
 		time.Sleep(5 * time.Minute) // The queue notices the outage.
 		d.runLocked(func() { d.deadDomain = firstTarget.Domain() })
 		d.requireForwards(nil, "confirmed")
+		time.Sleep(2 * day)
 		time.Sleep(time.Hour)
 		d.requireForwards(nil)
 	})
@@ -174,21 +177,14 @@ func TestSkippedMailIsForwardedIfTheEarlierTargetIsDead(t *testing.T) {
 
 func TestAddressThatIsAddedAgainRemembersItsDeliveredMail(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
-		requireDeliveredUID := func(expected uint32) {
-			d.View(func(reader store.Reader) error {
-				uid, err := d.drains.GetDeliveredUID(reader, drainedAddress)
-				require.Equal(t, expected, uid)
-				return err
-			})
-		}
 		d.followList(firstTarget)
 		d.deliverChat("during the drain")
 		d.requireForwards(nil, "during the drain")
-		requireDeliveredUID(1)
+		d.requireDeliveredUID(1)
 		d.followList(firstTarget, drainedAddress)
 		d.deliverChat("after the return")
 		d.requireForwards(nil)
-		requireDeliveredUID(1)
+		d.requireDeliveredUID(1)
 		d.View(func(reader store.Reader) error {
 			holder, _, accountErr := d.Accounts.Get(reader, drainedAddress)
 			usage, err := d.drains.GetUsage(reader, holder)

@@ -47,6 +47,7 @@ type scriptedDrain struct {
 	limitedTarget address.Address
 	laggingDomain string
 	deadDomain    string
+	probeCauses   map[address.Address]api.DeliveryCause
 	closesAt      time.Time
 	lostSequence  uint64
 }
@@ -57,6 +58,10 @@ func runScriptedDrain(t *testing.T, test func(*scriptedDrain)) {
 		d.drains = drain.New(drain.Options{
 			Store: d.Store, Accounts: d.Accounts, Mailboxes: d.Mailboxes, Queue: d, Clock: d.Clock, Logger: slog.New(slog.DiscardHandler), Duration: 30 * day,
 			GetClosingDate: func(store.Reader) (time.Time, error) { return time.Now(), nil },
+			ProbeMailbox: func(_ context.Context, recipient address.Address) (answer api.DeliveryAnswer) {
+				d.runLocked(func() { answer.Cause = d.probeCauses[recipient] })
+				return answer
+			},
 			GetClosingExpiry: func(store.Reader) (closesAt time.Time, _ error) {
 				d.runLocked(func() { closesAt = d.closesAt })
 				return closesAt, nil

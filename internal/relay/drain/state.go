@@ -60,7 +60,9 @@ type state struct {
 	ownerPhase phase
 	// deliveredUID is the UID through which an earlier override has brought the mail to the app.
 	deliveredUID uint32
-	// reliesUntil is the time until which the reliedDomains of the targets are checked.
+	// deliveredTo are the targets of that override.
+	deliveredTo []address.Address
+	// reliesUntil is the time until which the reliedAddresses of the targets are checked.
 	reliesUntil time.Time
 	// stripsIDs is api.DrainRequest.StripsIDs.
 	stripsIDs bool
@@ -83,8 +85,11 @@ type target struct {
 	generation              uint32
 	// isReplay is true if another path may have brought it the backlog already.
 	isReplay bool
-	// reliedDomains are the relays that have the mail which its backlog has skipped; see skipDeliveredMail.
-	reliedDomains []string
+	// reliedAddresses have the mail which its backlog has skipped; see skipDeliveredMail.
+	reliedAddresses []address.Address
+	// recentUIDs is the last unfetchedPeriod of that mail. It is forwarded if recentHolder, unless empty, stops being a target.
+	recentUIDs   uidRange
+	recentHolder address.Address
 	// The tracked forwards whose final result is outstanding.
 	pendingCount uint32
 	pendingBytes int64
@@ -301,13 +306,28 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 	}
 	if version == rowVersion {
 		result.ownerPhase, result.deliveredUID, result.reliesUntil = phase(row.ReadUint()), uint32(row.ReadUint()), row.ReadTime()
+		result.deliveredTo = decodeAddresses(row)
 		for index := range result.targets {
-			for range row.ReadCount() {
-				result.targets[index].reliedDomains = append(result.targets[index].reliedDomains, row.ReadString())
-			}
+			entry := &result.targets[index]
+			entry.reliedAddresses, entry.recentHolder = decodeAddresses(row), address.Address(row.ReadString())
+			entry.recentUIDs = uidRange{uint32(row.ReadUint()), uint32(row.ReadUint())}
 		}
 	}
 	return result, row.Finish()
+}
+
+func decodeAddresses(row *store.Decoder) (addresses []address.Address) {
+	for range row.ReadCount() {
+		addresses = append(addresses, address.Address(row.ReadString()))
+	}
+	return addresses
+}
+
+func encodeAddresses(row *store.Encoder, addresses []address.Address) {
+	row.PutUint(uint64(len(addresses)))
+	for _, each := range addresses {
+		row.PutString(each.String())
+	}
 }
 
 // saveState writes current, with the counters.
@@ -344,11 +364,10 @@ func writeState(tx *store.Tx, current *state) error {
 		}
 	}
 	row.PutUint(uint64(current.ownerPhase)).PutUint(uint64(current.deliveredUID)).PutTime(current.reliesUntil)
+	encodeAddresses(row, current.deliveredTo)
 	for _, entry := range current.targets {
-		row.PutUint(uint64(len(entry.reliedDomains)))
-		for _, domain := range entry.reliedDomains {
-			row.PutString(domain)
-		}
+		encodeAddresses(row, entry.reliedAddresses)
+		row.PutString(entry.recentHolder.String()).PutUint(uint64(entry.recentUIDs.first)).PutUint(uint64(entry.recentUIDs.last))
 	}
 	tx.Set(buildKey(current.owner), row.Bytes())
 	return err

@@ -130,12 +130,9 @@ func (s *session) widenForCatchUp(set []numberRange, items []fetchItem) ([]numbe
 		return set, nil
 	}
 	var deliveredUID uint32
-	if s.GetDeliveredUID != nil {
-		err := s.Store.ViewLocal(s.ctx, func(reader store.Reader) (err error) {
-			deliveredUID, err = s.GetDeliveredUID(reader, s.owner)
-			return err
-		})
-		if err != nil {
+	if s.FindDeliveredUID != nil {
+		var err error
+		if deliveredUID, err = s.FindDeliveredUID(s.ctx, s.owner); err != nil {
 			return nil, err
 		}
 	}

@@ -53,8 +53,8 @@ type Dependencies struct {
 	// RecordDownload is called after a whole message that the relay itself wrote has been sent to owner.
 	RecordDownload func(ctx context.Context, owner address.Address, receivedAt time.Time, hasDevices bool)
 	MoveLinks      MoveLinks
-	// GetDeliveredUID returns the UID through which a drain has brought the mail of owner to another of its addresses.
-	GetDeliveredUID func(reader store.Reader, owner address.Address) (uint32, error)
+	// FindDeliveredUID returns the UID through which a drain has brought the mail of owner to another of its addresses.
+	FindDeliveredUID func(ctx context.Context, owner address.Address) (uint32, error)
 	// ServeAPI answers the request of an account that has logged in.
 	ServeAPI func(request *http.Request, holder account.Account) (status int, body []byte)
 }
