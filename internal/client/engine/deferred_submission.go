@@ -24,15 +24,16 @@ type deferredCall struct {
 	interrupt <-chan struct{}
 }
 
-// Attach returns a context under which the methods that send only wait for the downloads that Run has in progress,
-// and then save their work, which Run submits. The end of ctx ends only that wait.
+// Attach returns a context under which the methods that send only wait for the downloads that Run has in progress
+// from current mailboxes, and then save their work, which Run submits. The end of ctx ends only that wait.
 func (d *DeferredSubmission) Attach(ctx context.Context) context.Context {
 	return context.WithValue(context.WithoutCancel(ctx), deferredSubmissionKey{}, deferredCall{d, ctx.Done()})
 }
 
 func (d deferredCall) save(ctx context.Context, c *Client, queue func(context.Context) error) error {
 	for _, started := range c.followers.Range {
-		if round := started.(*follower).currentFetch.Load(); round != nil {
+		f := started.(*follower)
+		if round := f.currentFetch.Load(); round != nil && !f.isDraining.Load() {
 			_ = round.wait(ctx, d.interrupt) // Run reads the mailbox again before it submits.
 		}
 	}

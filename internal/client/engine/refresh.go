@@ -35,6 +35,14 @@ func (p refreshPurpose) getLoginTimeout() time.Duration {
 	return refreshLoginTimeout
 }
 
+// getDrainingTimeout returns how long the download from a draining mailbox may outlast those from the current ones.
+func (p refreshPurpose) getDrainingTimeout() time.Duration {
+	if p == refreshForChange {
+		return changeRefreshTimeout
+	}
+	return sendRefreshTimeout
+}
+
 // errFetchInProgress ends the wait for a fetch after backgroundRefreshTimeout.
 var errFetchInProgress = errors.New("the download has not ended")
 
@@ -46,7 +54,7 @@ type refreshResult struct {
 }
 
 // refresh applies the mail that waits, so that what follows acts on the newest addresses, members and blocks.
-// Only the logins have a short timeout. It uses the connections of Run that still work, and before a send leaves out the
+// Only the logins and the draining mailboxes have a short timeout. It uses the connections of Run that still work, and before a send leaves out the
 // mailboxes that fail while another works. A relay's failure is no error, but the removal of this device is.
 //
 // The connections stay open until ctx ends, and carry the small requests that follow.
@@ -78,11 +86,13 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 		return result, err
 	}
 	fetcher := c.newMailboxFetcher(skipped)
-	var workers sync.WaitGroup
+	var currentWorkers, drainingWorkers sync.WaitGroup
 	var isRunning, hasRead atomic.Bool
 	isSend := purpose != refreshForChange
 	fetchCtx, cancelFetch := context.WithTimeoutCause(profile.WithSkipList(ctx, skipped), backgroundRefreshTimeout, errFetchInProgress)
 	defer cancelFetch()
+	drainingCtx, cancelDraining := context.WithCancel(fetchCtx)
+	defer cancelDraining()
 	// Run goes on connecting by itself, so it waits only briefly for the other logins once it has read a
 	// current mailbox.
 	stragglerCtx, cancelStragglers := context.WithCancel(fetchCtx)
@@ -96,18 +106,22 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 		default:
 			fetchErr := new(error)
 			fetcher.errors[mailbox] = fetchErr
+			workers, mailboxCtx := &currentWorkers, fetchCtx
+			if mailbox.Draining {
+				workers, mailboxCtx = &drainingWorkers, drainingCtx
+			}
 			workers.Go(func() {
 				loginCtx := fetchCtx
 				if isFollowed || purpose == refreshForQueue {
 					loginCtx = stragglerCtx
 				}
-				switch *fetchErr = c.waitForFollower(fetchCtx, loginCtx, mailbox.Address, purpose); {
+				switch *fetchErr = c.waitForFollower(mailboxCtx, loginCtx, mailbox.Address, purpose); {
 				case *fetchErr == nil:
 					isRunning.Store(true)
-				case fetchCtx.Err() != nil:
+				case mailboxCtx.Err() != nil:
 					return
 				default:
-					reader, err := fetcher.refreshMailbox(fetchCtx, loginCtx, mailbox, loginTimeout)
+					reader, err := fetcher.refreshMailbox(mailboxCtx, loginCtx, mailbox, loginTimeout)
 					if *fetchErr = err; err != nil {
 						return
 					}
@@ -121,7 +135,10 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 			})
 		}
 	}
-	workers.Wait()
+	currentWorkers.Wait()
+	drainingTimer := time.AfterFunc(purpose.getDrainingTimeout(), cancelDraining)
+	drainingWorkers.Wait()
+	drainingTimer.Stop()
 	stragglerTimer.Stop()
 	// A change merges the whole record by itself, and Run reads it with each connection.
 	if !isRunning.Load() && isSend {

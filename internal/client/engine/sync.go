@@ -27,7 +27,7 @@ const (
 
 	// sendRefreshTimeout limits each request that precedes a message, such as a login.
 	sendRefreshTimeout = 2 * time.Second
-	// changeRefreshTimeout limits the requests that publish the end of an invite link.
+	// changeRefreshTimeout limits the requests that publish the end of an invite link, and a change's wait for a draining mailbox.
 	changeRefreshTimeout = 10 * time.Second
 	// backgroundRefreshTimeout limits the download of a refresh, whose mailbox then counts as unread.
 	backgroundRefreshTimeout = 10 * time.Minute

@@ -3,9 +3,12 @@ package engine
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,12 +40,19 @@ func (c *interruptedConnection) Read(buffer []byte) (int, error) {
 
 // openWithInterruption opens the profile again, with an interruptedConnection to each mailbox on relay 0.
 func (d *testDevice) openWithInterruption(interrupt func() error) *testDevice {
+	return d.openWithMailboxConnection(func(connection net.Conn) net.Conn {
+		return &interruptedConnection{Conn: connection, interrupt: interrupt}
+	})
+}
+
+// openWithMailboxConnection opens the profile again, and passes each connection to a mailbox on relay 0 through wrap.
+func (d *testDevice) openWithMailboxConnection(wrap func(net.Conn) net.Conn) *testDevice {
 	other := &testDevice{t: d.t, relays: d.relays, directory: d.directory}
 	options := other.buildOptions()
 	options.Network = options.Network.WithDialer(func(ctx context.Context, protocol, hostPort string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, protocol, hostPort)
 		if err == nil && hostPort == d.relays.Addr(0, network.IMAP).String() {
-			connection = &interruptedConnection{Conn: connection, interrupt: interrupt}
+			connection = wrap(connection)
 		}
 		return connection, err
 	})
@@ -132,4 +142,62 @@ func (d *testDevice) isFetching() bool {
 		return started.(*follower).currentFetch.Load() != nil
 	}
 	return false
+}
+
+func TestStalledDownloadFromAFormerRelayBlocksNoMessage(t *testing.T) {
+	t.Parallel()
+	for name, isDeferred := range map[string]bool{"send": false, "chat": true} {
+		t.Run(name, func(t *testing.T) {
+			relays, alice, bob := startChat(t, 2)
+			carol := createTestDevice(t, relays, 1)
+			carol.importDevice(alice)
+			_, err := alice.Move(t.Context(), relays.Domain(1), types.MoveOptions{NoForward: true, Now: true})
+			require.NoError(t, err)
+			photo := make([]byte, photoSize)
+			_, _ = rand.Read(photo)
+			carol.sendDraft(types.Draft{Contact: alice.Fingerprint(), File: &types.File{Name: "photo", Data: photo}})
+			relays.WaitUntilSettled()
+			var isStalled atomic.Bool
+			alice = alice.openWithStalledDownload(&isStalled)
+			ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second) // A stalled fetch fails after 30 s.
+			defer cancel()
+			sendCtx := ctx
+			var submission DeferredSubmission
+			if isDeferred {
+				alice.startRun()
+				relays.WaitUntil("the download stalls", isStalled.Load)
+				sendCtx = submission.Attach(ctx)
+			}
+			_, err = alice.Send(sendCtx, bob.Fingerprint(), "urgent")
+			require.NoError(t, errors.Join(err, submission.Flush(ctx), ctx.Err()))
+			require.True(t, isStalled.Load())
+			relays.WaitUntil("Bob has the message", func() bool {
+				syncDevices(bob)
+				return slices.Contains(bob.listInbox(), "urgent")
+			})
+		})
+	}
+}
+
+// stalledConnection reads nothing beyond half of a photo.
+type stalledConnection struct {
+	interruptedConnection
+	markClosed func()
+}
+
+func (c *stalledConnection) Close() error {
+	c.markClosed()
+	return c.Conn.Close()
+}
+
+// openWithStalledDownload opens the profile again, with a stalledConnection to each mailbox on relay 0.
+func (d *testDevice) openWithStalledDownload(isStalled *atomic.Bool) *testDevice {
+	return d.openWithMailboxConnection(func(connection net.Conn) net.Conn {
+		closed := make(chan struct{})
+		return &stalledConnection{interruptedConnection{Conn: connection, interrupt: func() error {
+			isStalled.Store(true)
+			<-closed
+			return net.ErrClosed
+		}}, sync.OnceFunc(func() { close(closed) })}
+	})
 }
