@@ -4,10 +4,10 @@
 
 **Cause.** Only the blocking device compared a mail's arrival with the block's time. The others relied on the order within one mailbox.
 
-**Fix.** Every device makes that comparison, unless the block's time is in its own future.
+**Fix.** Every device makes that comparison. The arrival of the mail that announces the block limits the block's time.
 
-**Rejected.** Letting a sibling's copy replace a discarded message would also spread mail from after the block.
+**Rejected.** The first fix trusted the block's time unless it was in the device's future. An independent test with a fast clock showed the blocked contact's mail for as long as that clock was ahead. Letting a sibling's copy replace a discarded message would also spread mail from after the block.
 
-**Test.** `TestSiblingShowsMailFromBeforeABlockThatItReadsFirst`.
+**Tests.** `TestSiblingShowsMailFromBeforeABlockThatItReadsFirst`, `TestBlockUnderAFastClockDiscardsLaterMail`.
 
-**Cost.** If the blocking device's clock is ahead, a sibling that stays offline until that time shows the mail from in between.
+**Cost.** One state row per blocked contact, in accounts with several devices.

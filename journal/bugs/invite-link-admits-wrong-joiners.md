@@ -12,8 +12,13 @@
 | A blocked contact was admitted, and a restored device showed their mail | Neither checked the blocks of the account record | Both do |
 | After an offline restore, waiting requests were dropped, and `invite` replaced the link | The fetch ran before the link's state was known | The record is read before the fetch. Until then `invite` prints the backup's link. |
 
-**Not covered.** The reply to a request for the inviter's key still follows the read of one copy.
+**Two faults of the first fix,** from an independent test against `013c8072`:
 
-**Tests.** `TestLinkAdmitsOnlyWhoMayStillJoin`, `TestRestoredDeviceDiscardsMailFromAfterARecordedBlock`.
+- With two of three record relays down, no link admitted anybody. One copy is now enough for a device that has never had a sibling, and has no link of a backup to verify.
+- A sibling that read a removal late ended the link from after it. A new link now records the newest removal that its device knows, and only the removing device raises the count beyond the timestamp.
+
+**Not covered.** With several devices, admissions wait while more than half of the record relays are down. A directory that was put back trusts one copy. The reply to a request for the inviter's key still follows the read of one copy.
+
+**Tests.** `TestLinkAdmitsOnlyWhoMayStillJoin`, `TestOnlyDeviceAdmitsWhileTwoRecordRelaysAreDown`, `TestRestoredDeviceDiscardsMailFromAfterARecordedBlock`.
 
 **Cost.** A write of the account record for each departure and, with several devices, for each removal. The record gains one entry per such group.

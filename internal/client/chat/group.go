@@ -159,7 +159,7 @@ func (c *Service) BuildMemberRemoval(member profile.Fingerprint) GroupChange {
 			return "", nil, err
 		}
 		// The member may hold the invite link.
-		return "Removed " + describeMember(state, member) + ".", headers, c.Records.EndInvitation(tx, state.ID, state.FindMember(member).ChangedAt)
+		return "Removed " + describeMember(state, member) + ".", headers, c.Records.EndInvitation(tx, state.ID, state.FindMember(member).ChangedAt, true)
 	}
 }
 
@@ -247,7 +247,7 @@ func (c *Service) mergeView(tx *store.Tx, row store.Message, view *group.View, a
 		isRemovedAfterLeaving = hasLeft && isNew && isMember && view.Subject != view.Sender && !view.HasMember(view.Subject)
 	})
 	if err = errors.Join(err, seenErr); err == nil && isRemovedAfterLeaving {
-		err = c.Records.EndInvitation(tx, view.ID, view.SentAt)
+		err = c.Records.EndInvitation(tx, view.ID, view.SentAt, false)
 	}
 	return isMember, newcomers, err
 }
@@ -296,7 +296,7 @@ func (c *Service) updateGroup(tx *store.Tx, id string, view *group.View, merge f
 		isNewRemoval := stored == nil && (member.ChangedAt >= own.ChangedAt || member.Fingerprint == view.Subject) || stored != nil && (!stored.Removed || stored.HasLeft)
 		switch {
 		case member.Removed && !member.HasLeft && isNewRemoval:
-			err = c.Records.EndInvitation(tx, id, member.ChangedAt)
+			err = c.Records.EndInvitation(tx, id, member.ChangedAt, false)
 		case !member.Removed && (stored == nil || stored.Removed || stored.Address != member.Address):
 			err = c.Contacts.AddGroupMember(tx, member)
 		}

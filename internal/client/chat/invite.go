@@ -71,6 +71,15 @@ func (c *Service) ensureInvitation(tx *store.Tx, groupID string) (token string, 
 	} else if err != nil {
 		return "", err
 	}
+	// A sibling that reads an earlier removal late then raises the count no further.
+	state, found, err := tx.GetGroup(groupID)
+	if found && stored.State.RecordInviteEnd(groupID, state.GetLastRemovalTime()) {
+		tx.NotifyWatcher()
+		err = c.Records.SaveAccount(tx, stored)
+	}
+	if err != nil {
+		return "", err
+	}
 	token = strings.ToLower(rand.Text())
 	return token, tx.PutInvitation(store.Invitation{Group: groupID, Token: token, Scope: c.Records.FormatInvitationScope(stored.State, groupID)})
 }

@@ -41,7 +41,7 @@ func (c *Service) isSenderBlocked(tx *store.Tx, sender store.Contact, incoming *
 	if !sender.Blocked {
 		return c.followsRecordedBlock(tx, sender, incoming)
 	}
-	if isEarlier, err := c.precedesBlock(tx, sender, incoming); err != nil || isEarlier {
+	if isEarlier, err := precedesBlock(tx, sender, incoming); err != nil || isEarlier {
 		return false, err
 	}
 	if restored, err := profile.LoadJSONState[string](tx, restoredDeviceStateName); err != nil || restored != string(c.GetDeviceID()) {

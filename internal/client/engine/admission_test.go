@@ -158,6 +158,19 @@ var joinCases = map[string]struct {
 		require.NoError(f.t, f.alice.BlockAfterRefresh(f.t.Context(), f.dave.Fingerprint()))
 		return f.alice, f.dave
 	}, false},
+	"link from after a removal that a sibling reads late": {func(f *joinFixture) (_, _ *testDevice) {
+		phone := f.alice.linkSibling()
+		f.remove(f.alice, f.carol)
+		var err error
+		f.link, err = f.alice.GetInviteLink(f.groupID)
+		require.NoError(f.t, err)
+		syncDevices(f.alice)
+		_, err = phone.GetInviteLink(f.groupID)
+		require.NoError(f.t, err)
+		exchangeMail(phone, f.alice)
+		f.join(f.dave)
+		return f.alice, f.dave
+	}, true},
 	"request that waits during an offline restore": {func(f *joinFixture) (_, _ *testDevice) {
 		backup := f.alice.writeBackup()
 		f.join(f.dave)
@@ -224,4 +237,38 @@ func TestRestoredDeviceDiscardsMailFromAfterARecordedBlock(t *testing.T) {
 	bob.sendText(alice, "1", types.MessageStateSubmitted)
 	relays.WaitUntilSettled()
 	alice.restoreFrom(backup, false).syncAndExpectInbox()
+}
+
+func TestOnlyDeviceAdmitsWhileTwoRecordRelaysAreDown(t *testing.T) {
+	testutil.SkipIfShort(t)
+	group, alice, _, _ := startGroup(t)
+	dave := createTestDevice(t, alice.relays, 0)
+	link, err := alice.GetInviteLink(group.ID)
+	require.NoError(t, err)
+	syncDevices(alice)
+	for index := 1; index < 4; index++ {
+		alice.relays.Stop(index)
+	}
+	_, err = dave.Join(t.Context(), link)
+	require.NoError(t, err)
+	alice.relays.WaitUntil("dave is a member", func() bool {
+		_, _ = alice.Sync(t.Context()), dave.Sync(t.Context()) // Their other record relays are down.
+		return len(alice.requireGroup(alice.GetGroup(group.ID)).Members) == 4
+	})
+}
+
+func TestBlockUnderAFastClockDiscardsLaterMail(t *testing.T) {
+	testutil.SkipIfShort(t)
+	relays, phone, bob := startChat(t, 3)
+	bob.importDevice(phone)
+	laptop := phone.linkSibling().openWithClockOffset(10 * time.Minute)
+	phone = phone.openWithClockOffset(10 * time.Minute)
+	require.NoError(t, phone.BlockAfterRefresh(t.Context(), bob.Fingerprint()))
+	syncDevices(phone)
+	relays.WaitUntilSettled()
+	relays.Clock().Jump(5 * time.Second)
+	bob.sendText(phone, "1", types.MessageStateSubmitted)
+	relays.WaitUntilSettled()
+	phone.syncAndExpectInbox()
+	laptop.syncAndExpectInbox()
 }

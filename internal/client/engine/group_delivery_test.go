@@ -14,7 +14,6 @@ func TestBlockLeavesAGroupMessageUnconfirmedThatAMemberMayLack(t *testing.T) {
 	sent := alice.sendAndGetMessage(types.Draft{Group: group.ID, Text: "2"})
 	bob.syncUntilStored("2")
 	require.NoError(t, alice.Block(carol.Fingerprint()))
-	require.NoError(t, alice.Block(bob.Fingerprint()))
 	var message types.Message
 	alice.relays.WaitUntil("the message no longer waits", func() bool {
 		syncDevices(alice)

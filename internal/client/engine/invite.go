@@ -23,7 +23,8 @@ func (c *Client) GetInviteLink(groupID string) (string, error) {
 }
 
 // readWithdrawals merges at least half of the copies of the account record, which shows every published
-// end of a link. Otherwise it returns a profile.RelayFailure.
+// end of a link. Otherwise it returns a profile.RelayFailure. A device that has never had a sibling, and has
+// no link of a backup to verify, has ended each link itself, so one copy is enough.
 func (c *Client) readWithdrawals(ctx context.Context) error {
 	a, err := c.Records.ReadAccount()
 	if err != nil {
@@ -48,7 +49,14 @@ func (c *Client) readWithdrawals(ctx context.Context) error {
 			hostCount--
 		}
 	}
-	if 2*readCount < hostCount {
+	if a, err = c.Records.ReadAccount(); err != nil {
+		return err
+	}
+	unverified, err := profile.Read(c.Profile, c.Records.ListUnverifiedInvitations)
+	if err != nil {
+		return err
+	}
+	if isOnlyWriter := readCount > 0 && len(unverified) == 0 && !a.State.HasSiblings(); 2*readCount < hostCount && !isOnlyWriter {
 		return profile.RelayFailure{Err: fmt.Errorf("%d of %d copies of the account record could be read, which may miss the end of an invite link", readCount, hostCount)}
 	}
 	return c.Devices.CheckDeviceLinked(ctx)

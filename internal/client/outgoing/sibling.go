@@ -202,6 +202,11 @@ func (c *Service) MergeContacts(tx *store.Tx, incoming *chat.IncomingMail, synce
 		if err := c.Chat.ApplyContactDeletion(tx, certificates[index].Fingerprint(), contact.DeletedAt, contact.Erased); err != nil {
 			return err
 		}
+		if contact.Blocked {
+			if err := chat.RecordBlockCutoff(tx, certificates[index].Fingerprint(), contact.BlockRevision, incoming.ArrivedAt); err != nil {
+				return err
+			}
+		}
 		if contact.DeletedAt.IsZero() {
 			continue
 		}

@@ -73,8 +73,9 @@ func hasReadAccountRecord(a *announce.Account) bool {
 }
 
 // EndInvitation ends the links to groupID after a member's removal with the timestamp removedAt. That
-// includes those of the account's other devices and of their backups.
-func (c *Service) EndInvitation(tx *store.Tx, groupID string, removedAt int64) error {
+// includes those of the account's other devices and of their backups. isOwnRemoval is false for a removal that this
+// device has received, after which a sibling may have made a link already.
+func (c *Service) EndInvitation(tx *store.Tx, groupID string, removedAt int64, isOwnRemoval bool) error {
 	invitations, listErr := tx.ListInvitations()
 	stored, err := LoadAccount(tx)
 	if err := errors.Join(listErr, err); err != nil {
@@ -84,7 +85,7 @@ func (c *Service) EndInvitation(tx *store.Tx, groupID string, removedAt int64) e
 	if index < 0 && len(stored.State.Devices) <= 1 {
 		return nil
 	}
-	if index >= 0 && slices.Contains(listScopes(stored.State, c.GetDeviceID(), groupID), invitations[index].Scope) {
+	if index >= 0 && !stored.State.HasSiblings() || isOwnRemoval {
 		removedAt = max(removedAt, stored.State.GetInviteEndCount(groupID)+1)
 	}
 	if stored.State.RecordInviteEnd(groupID, removedAt) {
