@@ -4,12 +4,13 @@ import (
 	"time"
 
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/store"
 )
 
 // FollowMoveLink is Override for the owner of an address, who has created newAddress with a move link.
-// A minimal relay has no mail to forward, and only records the move.
+// It keeps the targets of a relay list. A minimal relay has no mail to forward, and only records the move.
 func (s *Service) FollowMoveLink(tx *store.Tx, owner, newAddress address.Address) error {
 	forwardTo := []address.Address{newAddress}
 	isMinimal, err := account.IsMinimal(tx)
@@ -22,6 +23,11 @@ func (s *Service) FollowMoveLink(tx *store.Tx, owner, newAddress address.Address
 	return s.modifyState(tx, owner, func(current *state) error {
 		if isMinimal {
 			return nil // The row of a retired address marks a move.
+		}
+		// A relay that has lost the redemption gets it again, possibly after a later relay list.
+		if current.isOverride && current.ownerPhase == phaseDraining {
+			listed := current.listTargets()
+			forwardTo = append(listed[:min(len(listed), api.MaxAddresses-1)], newAddress)
 		}
 		return s.applyOverride(tx, current, forwardTo, time.Time{})
 	})

@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/store"
 )
 
 func (d *scriptedDrain) requireDeliveredUID(expected uint32) {
@@ -27,9 +28,7 @@ func TestNoMailCountsAsDeliveredToASecondDevice(t *testing.T) {
 			d.deliverChat("text")
 			d.requireForwards(nil, "text")
 			d.requireDeliveredUID(1)
-			d.Deliver(envelope.Envelope{
-				From: sender, SourceDomain: sender.Domain(), Recipients: []address.Address{drainedAddress}, Data: []byte("sync"), DeduplicationKey: []byte("sync"),
-			})
+			d.deliverOwnMail(sender)
 			d.requireForwards(nil, "sync")
 			d.requireDeliveredUID(0)
 			d.requireStateAfter(31*day, account.Retired)
@@ -101,5 +100,36 @@ func TestKnownIssueOlderMailAtABlockedTargetIsNotForwardedAgain(t *testing.T) {
 		d.followList(firstTarget, secondTarget)
 		d.followList(secondTarget)
 		knownissue.ExpectFailure(d.t, len(d.settleForwards(nil)) == 1, "the new target lacks mail that the app could not fetch from the earlier one")
+	})
+}
+
+func TestRepeatedMoveLinkKeepsTheTargetOfARelayList(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.followList(secondTarget)
+		for range 2 {
+			d.Update(func(tx *store.Tx) error { return d.drains.FollowMoveLink(tx, drainedAddress, firstTarget) })
+		}
+		status, err := d.drains.GetStatus(t.Context(), drainedAddress)
+		require.NoError(t, err)
+		require.Equal(t, []address.Address{secondTarget, firstTarget}, status.ForwardTo)
+	})
+}
+
+// The relay cannot tell the device that adds the address again from one that has missed a move.
+func TestKnownIssueSeveralDevicesGetForwardedMailAgainAtTheOldAddress(t *testing.T) {
+	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.followList(firstTarget)
+		d.deliverOwnMail(drainedAddress)
+		d.requireForwards(nil, "sync")
+		d.followList(firstTarget, drainedAddress)
+		uid, err := d.drains.FindDeliveredUID(t.Context(), drainedAddress)
+		require.NoError(t, err)
+		knownissue.ExpectFailure(t, uid == 1, "the catch-up includes mail that the target has confirmed")
+	})
+}
+
+func (d *scriptedDrain) deliverOwnMail(sender address.Address) {
+	d.Deliver(envelope.Envelope{
+		From: sender, SourceDomain: sender.Domain(), Recipients: []address.Address{drainedAddress}, Data: []byte("sync"), DeduplicationKey: []byte("sync"),
 	})
 }
