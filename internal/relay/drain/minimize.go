@@ -39,9 +39,12 @@ func LoadMove(reader store.Reader, holder account.Account) (move Move, err error
 			move.LocalBacklogCount++
 		} else if !isLocal && entry.lacksMail() {
 			move.PendingCount += int(entry.pendingCount)
-			// The target drops what it has already.
+			// A stock relay drops no repeats, so of the settled mail only the refused goes out again.
 			ended.targets = append(ended.targets, target{
 				address: entry.address, generation: entry.generation, backlogNext: min(entry.getForwardedUID(), math.MaxUint32-1) + 1, backlogEnd: math.MaxUint32,
+				retryState: retryState{
+					retryEndUID: min(entry.getSettledUID(), math.MaxUint32-1) + 1, retriedChat: entry.missingChat, retriesSlices: entry.hasRefusedSlice,
+				},
 			})
 		}
 	}
