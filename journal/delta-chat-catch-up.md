@@ -17,7 +17,8 @@ A background fetch without new mail also ends after `SELECT`. Storing its `UIDNE
 fetch does not, so only such a session stores its UID in advance. Any other stores it when its search shows that it is new. A device is still missed if its first `SELECT` is in a background fetch, or within a minute of
 an earlier broken connection, and the connection then breaks before the next command.
 
-**After a switch between two copies of the relay,** the cursor lies inside a range of UIDs that the present copy has skipped. A session's first search is widened if it starts over 32,768 UIDs after the preceding message.
+**After a switch between two copies of the relay,** the cursor lies inside a range of UIDs that the present copy has skipped. A session's first search is widened if it starts over 32,768 UIDs after the preceding message,
+and below the first UID that this copy has shown after that gap.
 Widening after every restore would repeat the mail that the app has deleted since the backup. Giving unfetched mail new UIDs would not help a second device.
 
 **Cost.** Two small commits for each connection of a Delta Chat main loop to a mailbox that has mail. An app with one device deletes its mail, and so mostly has none.

@@ -1,6 +1,7 @@
 package imapd
 
 import (
+	"errors"
 	"slices"
 
 	"example.org/vostok/internal/address"
@@ -16,7 +17,7 @@ import (
 // UIDNEXT only when the device has downloaded all earlier messages of a response. So the relay stores each UIDNEXT at
 // which a device may have started, and answers a search from there, or from below, with all messages.
 
-const tableStartUIDs = store.TableMailboxExtension + 15 // local part -> start UIDs
+const tableStartUIDs = store.TableMailboxExtension + 15 // local part -> start UIDs; local part, "resume" -> resume UID
 
 const (
 	// maxStartUIDs bounds a row, which keeps the greatest.
@@ -31,6 +32,8 @@ type catchUp struct {
 	isLoaded bool
 	// startUID is the greatest UIDNEXT at which a device may have started to read the mailbox, or 0.
 	startUID uint32
+	// resumeUID is the lowest UID that this copy of the relay has shown after the last range that a restore has skipped, or 0.
+	resumeUID uint32
 	// storedUID, unless 0, is the start UID that this session has stored, and removes once the app has all mail.
 	storedUID uint32
 	// hasRequestedQuota tells the app's main loop from a background fetch, which ends after SELECT if there is no new mail.
@@ -41,6 +44,10 @@ type catchUp struct {
 
 func buildStartKey(owner address.Address) store.Key {
 	return store.NewKey(tableStartUIDs).AppendString(owner.Local())
+}
+
+func buildResumeKey(owner address.Address) store.Key {
+	return buildStartKey(owner).AppendString("resume")
 }
 
 // loadStartUIDs returns the start UIDs of owner in ascending order, each once per session that has stored it.
@@ -60,6 +67,7 @@ func loadStartUIDs(reader store.Reader, owner address.Address) (uids []uint32, _
 func (s *Server) deleteStartUIDs(tx *store.Tx, owner address.Address) {
 	if holder, _, _ := s.dependencies.Accounts.Get(tx, owner); holder.State == account.Deleted { // The caller has just read the row.
 		tx.Delete(buildStartKey(owner))
+		tx.Delete(buildResumeKey(owner))
 	}
 }
 
@@ -105,12 +113,40 @@ func (s *session) prepareCatchUp() error {
 	err := s.Store.ViewLocal(s.ctx, func(reader store.Reader) error {
 		uids, err := loadStartUIDs(reader, s.owner)
 		s.catchUp.startUID = slices.Max(append(uids, 0))
-		return err
+		resumeUID, resumeErr := store.GetUint(reader, buildResumeKey(s.owner))
+		s.catchUp.resumeUID = uint32(resumeUID)
+		return errors.Join(err, resumeErr)
 	})
-	if s.catchUp.isLoaded = err == nil; s.catchUp.isLoaded && s.catchUp.hasRequestedQuota && !s.catchUp.hasIdled {
+	if err != nil {
+		return err
+	}
+	if s.catchUp.isLoaded = true; s.catchUp.hasRequestedQuota && !s.catchUp.hasIdled {
 		s.storeStartUID()
 	}
-	return err
+	s.storeResumeUID()
+	return nil
+}
+
+// storeResumeUID stores the end of the last wide gap in the UIDs, unless the stored one is in that gap. Deletions and
+// later skips move that end up, which must not make the cursor of a device that has read this copy foreign.
+func (s *session) storeResumeUID() {
+	uids, endUID := &s.selection.uids, s.selection.nextUID
+	for position := len(uids.runs) - 1; position >= 0; position-- {
+		precedingUID := uids.getUID(uids.getRunEnd(position) - 1)
+		if precedingUID < s.catchUp.resumeUID {
+			return
+		} else if endUID-precedingUID > minForeignDistance {
+			s.catchUp.resumeUID = endUID
+			if err := s.Store.Update(s.ctx, func(tx *store.Tx) error {
+				tx.SetUint(buildResumeKey(s.owner), uint64(endUID))
+				return nil
+			}); err != nil {
+				s.Logger.Debug("cannot store the resume UID of a mailbox", "error", err)
+			}
+			return
+		}
+		endUID = uids.runs[position].firstUID
+	}
 }
 
 // widenForCatchUp returns set, with all other messages if it is a search for new mail by a device that may have
@@ -126,7 +162,7 @@ func (s *session) widenForCatchUp(set []numberRange, items []fetchItem) ([]numbe
 		s.catchUp.startUID = max(s.catchUp.startUID, cursor)
 		s.storeStartUID()
 	}
-	if cursor > s.catchUp.startUID && (!isFirstSearch || !s.selection.isForeignUID(cursor)) {
+	if cursor > s.catchUp.startUID && (!isFirstSearch || !s.selection.isForeignUID(cursor, s.catchUp.resumeUID)) {
 		return set, nil
 	}
 	var deliveredUID uint32
@@ -141,10 +177,14 @@ func (s *session) widenForCatchUp(set []numberRange, items []fetchItem) ([]numbe
 
 // isForeignUID reports whether uid lies deep inside a range that a restore has skipped. A device with that cursor has
 // read another copy of the relay, such as an older backup, which may have lacked mail that precedes the range.
-func (selected *selection) isForeignUID(uid uint32) bool {
+func (selected *selection) isForeignUID(uid, resumeUID uint32) bool {
 	uids := &selected.uids
 	precedingCount := uids.countThrough(uid)
-	return uid < selected.nextUID && precedingCount > 0 && uid-uids.getUID(precedingCount-1) > minForeignDistance
+	if uid >= selected.nextUID || precedingCount == 0 {
+		return false
+	}
+	precedingUID := uids.getUID(precedingCount - 1)
+	return uid-precedingUID > minForeignDistance && (resumeUID <= precedingUID || uid < resumeUID)
 }
 
 // finishCatchUp follows the continuation of an IDLE, which the app sends only after it has downloaded all that its

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/mailbox"
 )
 
@@ -83,4 +84,30 @@ func TestDeltaChatThatHasReadAnotherCopyOfTheRelayCatchesUp(t *testing.T) {
 	stepping := s.connectDeltaChat(selectCommand)
 	require.Equal(t, 0, stepping.searchFrom(40), "a cursor from the lost commits")
 	require.Equal(t, 0, stepping.searchFrom(otherUID), "a later step through the skipped range")
+}
+
+// skipUIDs returns the server after a restore of its present state.
+func (s *testServer) skipUIDs(t *testing.T) *testServer {
+	s.Update(mailbox.BeginIncarnation)
+	s.SimulatePowerLoss()
+	return serveFixture(t, s.Fixture)
+}
+
+func TestCursorFromThisCopyOfTheRelayStartsNoCatchUpAfterAFurtherSkip(t *testing.T) {
+	s := startServer(t, 2).skipUIDs(t)
+	cursor := s.GetStatus(alice).NextUID
+	require.Equal(t, 0, s.connectDeltaChat(selectCommand).searchFrom(40), "a cursor from the lost commits")
+	for range 2 {
+		s = s.skipUIDs(t)
+		require.Equal(t, 0, s.connectDeltaChat(selectCommand).searchFrom(cursor))
+	}
+	require.Equal(t, 2, s.connectDeltaChat(selectCommand).searchFrom(cursor-1), "a cursor from another copy")
+}
+
+// The device looks like a new one, and the mailbox may have mail that it has deleted since the backup.
+func TestKnownIssueLostConnectionAfterARestoreRepeatsDeletedMail(t *testing.T) {
+	s := startServer(t, 2).skipUIDs(t)
+	s.connectDeltaChat(quotaCommand, selectCommand)
+	messageCount := s.connectDeltaChat(quotaCommand, selectCommand).searchFrom(s.GetStatus(alice).NextUID)
+	knownissue.ExpectFailure(t, messageCount == 0, "a device that is current gets all mail of the backup")
 }
