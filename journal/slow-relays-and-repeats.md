@@ -30,7 +30,7 @@ the relay knows the ID and the new address, so it can already forward junk under
 | Ask the former relay whether an address has a backlog | Not built. Anyone who knows the address could ask. |
 | Index forwarded slices in the queue | Not built. It costs a row for each of 25 million forwards, when the relay is already behind. |
 | Ask for a hash of the ID and the target, and answer from the stream's lag | Chosen. The answer is `retry_after`, so no format and no decision changed. |
-| The same for a contact with a salt | Not built. A device does not store under which salt an address was listed, so it cannot tell whether the contact hides from that relay. That repeat is a [known issue](../docs/known-issues.md). |
+| The same for a contact with a salt | Not built. A device does not store under which salt an address was listed, so it cannot tell whether the contact hides from that relay. That repeat is a [known issue](../README.md#known-issues). |
 
 The first query goes to the current relay, and the former one is asked only after `absent`. Later queries go to the former relay first.
 

@@ -45,7 +45,7 @@ func TestDocumentationListsExactlyTheTestedIssues(t *testing.T) {
 		t.Fatal(err)
 	}
 	var listed []string
-	for _, page := range []string{"docs/known-issues.md", "docs/guarantees.md"} {
+	for _, page := range []string{"README.md", "docs/guarantees.md"} {
 		text, err := fs.ReadFile(root, page)
 		if err != nil {
 			t.Fatal(err)
@@ -56,7 +56,7 @@ func TestDocumentationListsExactlyTheTestedIssues(t *testing.T) {
 	}
 	for _, name := range tested {
 		if !slices.Contains(listed, name) {
-			t.Errorf("%s has no row in docs/known-issues.md or docs/guarantees.md", name)
+			t.Errorf("%s has no row in README.md or docs/guarantees.md", name)
 		}
 	}
 	for _, name := range listed {

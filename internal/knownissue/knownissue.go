@@ -1,4 +1,4 @@
-// Package knownissue marks the tests that show a bug or a limit of docs/known-issues.md.
+// Package knownissue marks the tests that show a known issue of README.md or a limit of docs/guarantees.md.
 package knownissue
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func ExpectFailure(t testing.TB, hasPassed bool, format string, arguments ...any) {
 	t.Helper()
 	if hasPassed {
-		t.Error("unexpected pass: if the bug is fixed, assert that, and remove its line from docs/known-issues.md")
+		t.Error("unexpected pass: if the bug is fixed, assert that, and remove its case from README.md or docs/guarantees.md")
 		return
 	}
 	t.Logf("expected failure: "+format, arguments...)

@@ -8,4 +8,4 @@
 
 **Test.** `TestCursorFromThisCopyOfTheRelayStartsNoCatchUpAfterAFurtherSkip`.
 
-**Cost.** One commit for each Delta Chat mailbox with mail after a restore. A connection that breaks after `SELECT` [still starts a catch-up](../../docs/known-issues.md), since a new device would otherwise lose mail.
+**Cost.** One commit for each Delta Chat mailbox with mail after a restore. A connection that breaks after `SELECT` [still starts a catch-up](../../README.md#known-issues), since a new device would otherwise lose mail.
