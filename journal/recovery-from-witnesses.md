@@ -63,8 +63,7 @@ An independent test of these fixes deleted a relay's store, set it up again with
 
 A witness admits a record above 16 KiB only within half of its quota. The same test made the copy of 450 invitations that large, and no later ban or account was copied. The outbox now passes a large copy that a witness refuses, and logs that. `TestLargeCopyThatAWitnessRefusesHoldsBackNoOther` shows it.
 
-It found three more effects, which remain:
+It found two more effects, which remain:
 
-- `013c8072` cannot read the generation record of version 2. Going back to it with a copy of the directory, instead of `relay restore`, can reuse UIDs. A fix needs the list of witnesses in a record of its own.
 - The UID skips of some 65 crashes exceed that of a restore, if the restored relay reaches no witness.
 - A store that was restored before the upgrade counts as having lost commits. That is intended, but if its only witness has died, chosen names are deferred until `relay accept-damage --accept-loss`.

@@ -338,7 +338,7 @@ func TestRestoredRelayFindsTheWitnessesThatItsBackupLacks(t *testing.T) {
 				if !isListed {
 					restored.listed = append(slices.Sorted(maps.Keys(network.records)), "other.test")
 					unlisted, err := original.options.newSigner().Seal(original.options.deriveKey("encryption"), 3,
-						store.NewEncoder(unlistedStatementVersion).PutBool(false).PutUint(0).PutBool(false).Bytes())
+						store.NewEncoder(statementVersion).PutBool(false).PutUint(0).PutBool(false).Bytes())
 					require.NoError(t, err)
 					for _, domain := range threeWitnesses {
 						network.records[domain][original.options.GetRecordKey()] = &unlisted

@@ -9,7 +9,7 @@
 // # Generations
 //
 // The generation grows at each start and once a day. The record's key derives from the DKIM
-// key, and the record lists the witnesses. A one-node relay waits for the first witness that is
+// key, and a second record lists the witnesses. A one-node relay waits for the first witness that is
 // up to date, and at most 2 s; a new store waits for none. If a witness reports a greater
 // generation later, the relay skips UIDs and drops its connections once, or stops. Three nodes
 // do not wait: if all three stores are old copies, the leader skips UIDs once a witness has answered.

@@ -219,13 +219,15 @@ func (r *recovery) probeSources(ctx context.Context, lost loss) (loss, error) {
 	if err := ctx.Err(); err != nil {
 		return lost, err
 	}
+	listed := r.readWitnessLists(ctx, candidates, statements)
 	hasAnswer, now := len(listExcept(sources, silent)) > 0, r.options.ExpiryClock.Now()
 	update := func(l *loss) {
 		for _, domain := range candidates {
-			if found, isWitness := statements[domain]; isWitness {
-				l.addSources(append([]string{domain}, found.witnesses...)...)
+			if _, isWitness := statements[domain]; isWitness {
+				l.addSources(domain)
 			}
 		}
+		l.addSources(listed...)
 		l.needsSearch = l.needsSearch && now.Before(r.searchEndsAt)
 		for index, entry := range l.sources {
 			if l.sources[index].silentSince = (time.Time{}); hasAnswer && slices.Contains(silent, entry.domain) {

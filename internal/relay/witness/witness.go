@@ -58,12 +58,13 @@ type statement struct {
 	isCluster  bool
 	uidSkip    uint64
 	isMinimal  bool
-	// witnesses has every relay on which the store has copies, or looks for them.
+	// witnesses has every relay on which the store has copies, or looks for them. It is in a record of its own.
 	witnesses []string
 }
 
-// A statement of version 1 ends before the witnesses.
-const statementVersion, unlistedStatementVersion = 2, 1
+// statementVersion must not change: a disk copy from before an upgrade runs with the earlier
+// release, which takes a statement that it cannot read for none, and then reuses UIDs.
+const statementVersion = 1
 
 func (o Options) deriveKey(purpose string) [32]byte {
 	mac := hmac.New(sha256.New, o.Secret)
@@ -77,10 +78,7 @@ func (o Options) newSigner() record.Signer { return record.NewSigner(o.deriveKey
 func (o Options) GetRecordKey() record.Key { return o.newSigner().Key() }
 
 func (o Options) sealStatement(s statement) (record.Record, error) {
-	fields := store.NewEncoder(statementVersion).PutBool(s.isCluster).PutUint(s.uidSkip).PutBool(s.isMinimal).PutUint(uint64(len(s.witnesses)))
-	for _, domain := range s.witnesses {
-		fields.PutString(domain)
-	}
+	fields := store.NewEncoder(statementVersion).PutBool(s.isCluster).PutUint(s.uidSkip).PutBool(s.isMinimal)
 	return o.newSigner().Seal(o.deriveKey("encryption"), s.generation, fields.Bytes())
 }
 
@@ -93,14 +91,8 @@ func (o Options) openStatement(sealed *record.Record) statement {
 	if err != nil {
 		return statement{}
 	}
-	version := store.SelectVersion(content, unlistedStatementVersion, statementVersion)
-	fields := store.NewDecoder(content, version)
+	fields := store.NewDecoder(content, statementVersion)
 	opened := statement{generation: sealed.Sequence, isCluster: fields.ReadBool(), uidSkip: fields.ReadUint(), isMinimal: fields.ReadBool()}
-	if version == statementVersion {
-		for range fields.ReadCount() {
-			opened.witnesses = append(opened.witnesses, fields.ReadString())
-		}
-	}
 	if fields.Finish() != nil {
 		return statement{}
 	}
@@ -174,8 +166,8 @@ func Check(ctx context.Context, options Options, getRecord GetRecordFunc) error 
 		return err
 	}
 	type answer struct {
-		sealed *record.Record
-		err    error
+		sealed, list *record.Record
+		err          error
 	}
 	answers := make(chan answer, len(local.witnesses))
 	var requests sync.WaitGroup
@@ -188,7 +180,11 @@ func Check(ctx context.Context, options Options, getRecord GetRecordFunc) error 
 			if err == nil && sealed != nil && sealed.Sequence == local.generation && end.Epoch != lost.epoch {
 				err = options.checkLastPosition(ctx, getRecord, domain, end)
 			}
-			answers <- answer{sealed, err}
+			var list *record.Record
+			if err == nil && sealed != nil && sealed.Sequence > local.generation {
+				list, _ = getRecord(ctx, domain, options.newListSigner().Key()) // A search replaces a missing list.
+			}
+			answers <- answer{sealed, list, err}
 		})
 	}
 	var errs []error
@@ -203,6 +199,7 @@ func Check(ctx context.Context, options Options, getRecord GetRecordFunc) error 
 		case options.isSupersededBy(local, remote):
 			return ErrSuperseded
 		case remote.generation > local.generation:
+			remote.witnesses = options.openWitnessList(next.list, remote.generation)
 			return &OutdatedError{remote}
 		case remote.generation == local.generation:
 			return nil
@@ -282,8 +279,10 @@ func (p *Publisher) publish(ctx context.Context, local state, deadline time.Time
 	if err != nil {
 		return nil, 0, err
 	}
-	sealed, err := p.sealStatement(statement{local.generation, p.IsCluster, p.UIDSkip, p.IsMinimal, appendMissing(lost.listSources(), local.witnesses...)})
-	if err != nil {
+	own := statement{local.generation, p.IsCluster, p.UIDSkip, p.IsMinimal, appendMissing(lost.listSources(), local.witnesses...)}
+	sealed, statementErr := p.sealStatement(own)
+	list, err := p.sealWitnessList(own)
+	if err := errors.Join(statementErr, err); err != nil {
 		return nil, 0, fmt.Errorf("seal generation %d: %w", local.generation, err)
 	}
 	silent = local.witnesses
@@ -292,8 +291,12 @@ func (p *Publisher) publish(ctx context.Context, local state, deadline time.Time
 		for _, domain := range silent {
 			operations = append(operations, api.RecordOperation{Relay: domain, Key: p.GetRecordKey(), Write: &sealed})
 		}
+		for _, domain := range silent {
+			operations = append(operations, api.RecordOperation{Relay: domain, Key: p.newListSigner().Key(), Write: &list})
+		}
+		results, count := p.Exchange(ctx, operations), len(silent)
 		silent = nil
-		for index, result := range p.Exchange(ctx, operations) {
+		for index, result := range results[:count] {
 			switch remote := p.openStatement(result.Record); {
 			case result.Error == nil:
 			// A witness that refuses the write with the record of that write shows no other copy.
@@ -305,6 +308,9 @@ func (p *Publisher) publish(ctx context.Context, local state, deadline time.Time
 			case p.isSupersededBy(state{generation: local.generation - 1, isTakingOver: local.isTakingOver}, remote):
 				return nil, 0, ErrSuperseded
 			default:
+				if refusal := results[count+index]; refusal.Error != nil { // It has the later copy's list.
+					remote.witnesses = p.openWitnessList(refusal.Record, remote.generation)
+				}
 				return nil, 0, &OutdatedError{remote}
 			}
 		}

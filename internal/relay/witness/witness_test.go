@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
@@ -105,11 +106,49 @@ func TestWitnessThatReturnsTheWrittenRecordShowsNoLaterCopy(t *testing.T) {
 		local := state{generation: 5, witnesses: []string{"echo.test"}}
 		publisher := Publisher{Options: createOptions(t, local), OverwritesRecords: overwritesRecords}
 		publisher.Exchange = func(_ context.Context, operations []api.RecordOperation) []api.RecordResult {
-			return []api.RecordResult{{Record: operations[0].Write, Error: api.Errorf(api.CodeConflict, "conflict")}}
+			var results []api.RecordResult
+			for _, operation := range operations {
+				results = append(results, api.RecordResult{Record: operation.Write, Error: api.Errorf(api.CodeConflict, "conflict")})
+			}
+			return results
 		}
 		silent, newestGeneration, err := publisher.publish(t.Context(), local, time.Time{})
 		if err != nil || newestGeneration != 0 || len(silent) != 1 {
 			t.Errorf("publish returned %q, generation %d and %v, expected one silent witness and no later copy", silent, newestGeneration, err)
 		}
+	}
+}
+
+func TestPublishedStatementHasTheFormatOf013c8072AndItsListReachesAnOldCopy(t *testing.T) {
+	later := state{generation: 6, witnesses: []string{"first.test", "second.test"}}
+	records := map[record.Key]*record.Record{}
+	exchange := func(_ context.Context, operations []api.RecordOperation) (results []api.RecordResult) {
+		for _, operation := range operations {
+			var result api.RecordResult
+			if stored := records[operation.Key]; stored != nil && stored.Sequence > operation.Write.Sequence {
+				result = api.RecordResult{Record: stored, Error: api.Errorf(api.CodeConflict, "conflict")}
+			} else {
+				records[operation.Key] = operation.Write
+			}
+			results = append(results, result)
+		}
+		return results
+	}
+	publisher := Publisher{Options: createOptions(t, later), Exchange: exchange}
+	publisher.UIDSkip = 7
+	_, _, err := publisher.publish(t.Context(), later, time.Time{})
+	require.NoError(t, err)
+	content, err := records[publisher.GetRecordKey()].Open(publisher.GetRecordKey(), publisher.deriveKey("encryption"))
+	require.NoError(t, err)
+	require.Equal(t, store.NewEncoder(1).PutBool(false).PutUint(7).PutBool(false).Bytes(), content)
+
+	earlier := state{generation: 5, witnesses: []string{"first.test"}}
+	publisher = Publisher{Options: createOptions(t, earlier), Exchange: exchange}
+	_, _, publishErr := publisher.publish(t.Context(), earlier, time.Time{})
+	checkErr := Check(t.Context(), publisher.Options, func(_ context.Context, _ string, key record.Key) (*record.Record, error) { return records[key], nil })
+	for _, err := range []error{publishErr, checkErr} {
+		var outdated *OutdatedError
+		require.ErrorAs(t, err, &outdated)
+		require.Equal(t, later.witnesses, outdated.newest.witnesses)
 	}
 }
