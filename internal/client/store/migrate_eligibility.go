@@ -11,5 +11,21 @@ UPDATE contacts SET active_at = last_seen;
 UPDATE contacts
 SET last_seen = max(last_seen, coalesce((SELECT CAST(value AS TEXT) ->> '$.changes[0].time' FROM state WHERE name = 'account'), 0))
 WHERE last_seen != 0 AND described_at = last_seen + 1;
-UPDATE contacts SET approved_at = last_seen;`)
+UPDATE contacts SET approved_at = last_seen;` + withdrawLateApprovals)
 }
+
+// withdrawLateApprovals covers the contacts whom only their own mail since the last retirement of the locator has made
+// seen, because it may have gone to an old address. Earlier releases counted such mail from a deleted contact,
+// and on a sibling that had missed the retirement. The contact's next mail to a current address makes them eligible.
+const withdrawLateApprovals = `
+WITH account AS (SELECT CAST(value AS TEXT) AS body FROM state WHERE name = 'account'),
+retirement AS (SELECT max(value ->> 'time') AS time FROM account, json_each(body, '$.changes') WHERE value ->> 'retires_locator'),
+exchanges AS (
+	SELECT contact, outgoing, stored_at FROM messages
+	UNION ALL SELECT deliveries.contact, outgoing, stored_at FROM deliveries JOIN messages ON id = message)
+UPDATE contacts SET approved_at = 0
+WHERE last_seen > (SELECT time FROM retirement) AND described_at != active_at + 1
+	AND (deleted_at != 0 OR name_revision = 0 AND (SELECT json_array_length(body, '$.devices') FROM account) > 1)
+	AND fingerprint IN (
+		SELECT fingerprint FROM exchanges JOIN contacts ON fingerprint = contact WHERE stored_at > deleted_at
+		GROUP BY fingerprint HAVING NOT max(outgoing) AND min(stored_at) > (SELECT time FROM retirement));`
