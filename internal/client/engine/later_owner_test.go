@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client/types"
+	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/records"
+	"example.org/vostok/internal/client/store"
 	"example.org/vostok/relay"
 	"example.org/vostok/relay/relaytest"
 )
@@ -108,4 +112,31 @@ func TestRelayThatReturnsAfter30DaysDrainsAChosenPassword(t *testing.T) {
 	status, err := mover.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []types.DrainStatus{{Address: former, EndsAt: status.Drains[0].EndsAt, Forwarding: true}}, status.Drains)
+}
+
+func TestHiddenMoveKeepsTheProofOfAnEarlierRelayWithoutAPin(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 4, relaytest.Options{})
+	mover := createTestDevice(t, relays, 1)
+	former, sibling := mover.getFirstLogin().Address, mover.linkSibling()
+	syncDevices(sibling, mover)
+	for _, device := range []*testDevice{mover, sibling} {
+		require.NoError(t, device.Store.Update(t.Context(), func(tx *store.Tx) error {
+			stored, err := records.LoadAccount(tx)
+			require.NoError(t, err)
+			stored.State.RelayPins[former.Domain()] = account.RelayPin{SignUpTime: math.MaxInt64} // It supersedes the pin in the record.
+			return device.Records.SaveAccount(tx, stored)
+		}))
+	}
+	mover.moveTo(0)
+	relays.Stop(1)
+	relays.Clock().Jump(40 * 24 * time.Hour)
+	restartWithOtherOwner(t, relays)
+	syncDevices(mover)
+	_, err := mover.Move(t.Context(), relays.Domain(2), types.MoveOptions{NoForward: true})
+	require.NoError(t, err)
+	for range 2 {
+		_ = sibling.Sync(t.Context()) // It may fail at the former address.
+	}
+	requireNoLogin(t, relays, former)
 }

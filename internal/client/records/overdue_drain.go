@@ -42,8 +42,10 @@ func expireDrains(tx *store.Tx, a *announce.Account, now time.Time) (hasChanged 
 		if drain.HasOutdatedEnd(now) {
 			drain.ForgetEnd()
 		}
-		// A relay that gets no targets needs no proof.
-		if isOverdue := drain.IsOverdue(removal, now) && !a.State.IsUnforwarded(owner) || drain.IsRetirementAssumed(); isOverdue || drain.HasTimedOut() {
+		isUnforwarded := a.State.IsUnforwarded(owner)
+		removal.IsOrdered = removal.IsOrdered || isUnforwarded
+		// The mailbox of a removal without forwarding has all its mail, so its fetch does not wait for this proof.
+		if isOverdue := drain.IsOverdue(removal, now) && !(isUnforwarded && change.Unforwarded) || drain.IsRetirementAssumed(); isOverdue || drain.HasTimedOut() {
 			isVostokRelay, err := IsVostokRelay(tx, a, owner)
 			login, _ := a.State.FindCredentials(owner)
 			switch {
