@@ -93,3 +93,17 @@ func TestBlockDuringALongOutageOfTheHolderStopsTheUpdate(t *testing.T) {
 		requireContactDomain(t, w, "carol", "old")
 	})
 }
+
+func TestSiblingLearnsLateThatTheDrainWasConfirmed(t *testing.T) {
+	runScriptWithoutVerdict(t, twoDevices, func(w *simtest.World) {
+		runSteps(t, w, "move alice.0 new stay=0s")
+		time.Sleep(time.Minute)
+		runSteps(t, w, "jump 40d", "destroy old")
+		_ = w.Do("sync alice.1") // It may fail at the former relay.
+		_ = w.Do("sync alice.0")
+		time.Sleep(2 * time.Hour)
+		runSteps(t, w, "sync alice.0") // It writes the summary of the release.
+		runSteps(t, w, "sync alice.1")
+		checkChangeState(t, w, "alice.1", client.ChangeStateServed)
+	})
+}
