@@ -140,3 +140,17 @@ func TestHiddenMoveKeepsTheProofOfAnEarlierRelayWithoutAPin(t *testing.T) {
 	}
 	requireNoLogin(t, relays, former)
 }
+
+func TestReturningDeviceLogsInAtItsReinstalledRelayInALaterProcess(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 4, relaytest.Options{})
+	device := createTestDevice(t, relays, 1)
+	syncDevices(device.linkSibling(), device)
+	relays.Stop(1)
+	relays.Clock().Jump(31 * 24 * time.Hour)
+	_ = device.Sync(t.Context()) // It fails at the current relay.
+	require.NoError(t, device.Close())
+	device.adoptClient(Open(device.directory, device.buildOptions()))
+	restartWithOtherOwner(t, relays)
+	require.NoError(t, device.VerifyLogin(t.Context(), device.getFirstLogin()))
+}

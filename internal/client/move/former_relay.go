@@ -70,7 +70,8 @@ func (c *Service) GuardLogin(ctx context.Context, login api.Credentials) error {
 		mailboxes, listErr := tx.ListMailboxes()
 		progress, _, err := tx.GetMailboxProgress(login.Address)
 		isCurrent := slices.Contains(mailboxes, store.Mailbox{Address: login.Address, Password: login.Password})
-		if err = errors.Join(listErr, err); err != nil || isCurrent && !c.Records.MayHaveMissedDrain(progress.AcknowledgedAt) {
+		mayHaveMissedDrain, absenceErr := c.Records.MayHaveMissedDrain(tx, progress.AcknowledgedAt)
+		if err = errors.Join(listErr, err, absenceErr); err != nil || isCurrent && !mayHaveMissedDrain {
 			return "", err
 		}
 		state, err := c.Records.LoadSharedState(tx)

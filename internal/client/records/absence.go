@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.org/vostok/internal/client/announce"
@@ -17,12 +16,13 @@ import (
 // their domains may have other owners, who must get neither the password nor the recipients of its mail.
 const longAbsence = timing.DrainDuration
 
+// answerStateName has the time at which a record relay last answered ReadRecordRelays.
+const answerStateName = "record_relay_answer"
+
 // absenceCheck makes concurrent callers wait for one read.
 type absenceCheck struct {
 	mutex  sync.Mutex
 	readAt time.Time
-	// answeredAt is when a record relay last answered ReadRecordRelays, or nil.
-	answeredAt atomic.Pointer[time.Time]
 }
 
 // getLastRecordRequest returns the zero time if the device has never asked for the account record.
@@ -72,23 +72,27 @@ func (c *Service) ReadRecordRelays(ctx context.Context) error {
 		return err
 	}
 	return c.UpdateAccount(ctx, func(tx *store.Tx, stored *announce.Account, _ time.Time) error {
+		hasAnswer := false
 		for _, result := range results {
-			if result.State != nil {
-				tx.OnCommit(func() { c.absence.answeredAt.Store(new(c.Clock.Now())) })
-			}
+			hasAnswer = hasAnswer || result.State != nil
 			if result.State != nil && stored.State.Merge(result.State) {
 				tx.NotifyWatcher()
 			}
 		}
-		return nil
+		if !hasAnswer {
+			return nil
+		}
+		return profile.SaveJSONState(tx, answerStateName, c.Clock.Now())
 	})
 }
 
 // MayHaveMissedDrain reports whether a sibling may have left a current relay, which this device last reached
 // at lastContact, a whole drain ago. That needs a device which no record relay has answered since.
-func (c *Service) MayHaveMissedDrain(lastContact time.Time) bool {
-	if answeredAt := c.absence.answeredAt.Load(); answeredAt != nil && answeredAt.After(lastContact) {
-		lastContact = *answeredAt
+func (c *Service) MayHaveMissedDrain(tx *store.Tx, lastContact time.Time) (bool, error) {
+	now := c.Clock.Now()
+	if lastContact.IsZero() || now.Sub(lastContact) < longAbsence {
+		return false, nil
 	}
-	return !lastContact.IsZero() && c.Clock.Now().Sub(lastContact) >= longAbsence
+	answeredAt, err := profile.LoadJSONState[time.Time](tx, answerStateName)
+	return now.Sub(answeredAt).Abs() >= longAbsence, err
 }
