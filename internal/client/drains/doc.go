@@ -36,7 +36,8 @@
 // device has the relay sign a challenge with that key. If the key differs, the proof for a
 // posted order does instead. The same holds for a current address that a device with siblings
 // has not reached for 30 days, if no record relay answers. A relay without a pin gives no proof
-// during the drain.
+// during the drain. A device that has seen another key before the removal of the address, as
+// after a reinstallation of the relay, expects that key instead.
 //
 // After the drain, a device sends that domain no targets and no later version. If the relay
 // never answered, the device withholds its password and posts an order of version 0, which

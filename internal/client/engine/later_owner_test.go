@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/move"
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/relay"
@@ -153,4 +155,32 @@ func TestReturningDeviceLogsInAtItsReinstalledRelayInALaterProcess(t *testing.T)
 	device.adoptClient(Open(device.directory, device.buildOptions()))
 	restartWithOtherOwner(t, relays)
 	require.NoError(t, device.VerifyLogin(t.Context(), device.getFirstLogin()))
+}
+
+func TestRelayThatWasReinstalledBeforeTheMoveDrainsAChosenPassword(t *testing.T) {
+	t.Parallel()
+	for name, isReinstalledFirst := range map[string]bool{"before the move": true, "after a move that the sibling has missed": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			relays := relaytest.Start(t, 4, relaytest.Options{})
+			mover := createWithChosenPassword(t, relays)
+			former, sibling := mover.getFirstLogin(), mover.linkSibling()
+			syncDevices(sibling, mover)
+			if !isReinstalledFirst {
+				mover.moveTo(0)
+			}
+			relays.Stop(1)
+			relays.Clock().Jump(time.Hour)
+			restartWithOtherOwner(t, relays)
+			require.NoError(t, errors.Join(sibling.readRelayInfo(t.Context(), former.Address)))
+			relays.Clock().Jump(time.Hour)
+			if isReinstalledFirst {
+				sibling.moveTo(0)
+				require.NoError(t, sibling.VerifyLogin(t.Context(), former))
+				return
+			}
+			require.NoError(t, sibling.Records.ReadRecordRelays(t.Context()))
+			require.ErrorIs(t, sibling.VerifyLogin(t.Context(), former), move.ErrOtherServer)
+		})
+	}
 }

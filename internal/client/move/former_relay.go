@@ -81,7 +81,7 @@ func (c *Service) GuardLogin(ctx context.Context, login api.Credentials) error {
 		if known, _ := state.FindCredentials(login.Address); known != login || isCurrent && !state.HasSiblings() {
 			return "", nil
 		}
-		return state.RelayPins[login.Address.Domain()].Pin, nil
+		return records.SelectRelayPin(tx, state, login.Address)
 	})
 	if err != nil || pin == "" {
 		return err
