@@ -47,7 +47,7 @@ func expireDrains(tx *store.Tx, a *announce.Account, now time.Time) (hasChanged 
 			drain.IsUnstarted, drain.LapsedVersion = false, removal.ConfirmedVersion
 		}
 		// The mailbox of a removal without forwarding has all its mail, so its fetch does not wait for this proof.
-		if isOverdue := drain.IsOverdue(removal, now) && !(isUnforwarded && change.Unforwarded) || drain.IsRetirementAssumed(); isOverdue || drain.HasTimedOut() {
+		if isOverdue := drain.IsOverdue(removal, now) && (!isUnforwarded || !change.Unforwarded) || drain.IsRetirementAssumed(); isOverdue || drain.HasTimedOut() {
 			isVostokRelay, err := IsVostokRelay(tx, a, owner)
 			login, _ := a.State.FindCredentials(owner)
 			switch {
