@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -41,7 +43,10 @@ The profile stays online meanwhile, as with 'vostok run'.
 					return fmt.Errorf("switch the terminal to raw mode: %w", err)
 				}
 				defer func() { err = errors.Join(err, term.Restore(int(input.Fd()), previous)) }()
-				return session.Run(command.Context(), device)
+				// A closed terminal ends the session like a quit, which saves the entered lines.
+				ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
+				defer stop()
+				return session.Run(ctx, device)
 			})
 		},
 	}

@@ -194,6 +194,9 @@ func (s *Session) queueDraft(draft client.Draft) error {
 	}
 	draft.Contact, draft.Group, m.scrollOffset = m.selected.contact, m.selected.group, 0
 	s.enqueueLine(func(ctx context.Context) (string, error) {
+		if draft.Group == "" {
+			ctx = s.input.submission.AttachWithoutWait(ctx)
+		}
 		_, err := s.device.SendDraft(ctx, draft)
 		return "", err
 	})

@@ -30,6 +30,13 @@ func (d *DeferredSubmission) Attach(ctx context.Context) context.Context {
 	return context.WithValue(context.WithoutCancel(ctx), deferredSubmissionKey{}, deferredCall{d, ctx.Done()})
 }
 
+// AttachWithoutWait is Attach for work whose recipient no waiting mail can change, which is saved at once.
+func (d *DeferredSubmission) AttachWithoutWait(ctx context.Context) context.Context {
+	ctx, cancel := context.WithCancel(ctx)
+	cancel()
+	return d.Attach(ctx)
+}
+
 func (d deferredCall) save(ctx context.Context, c *Client, queue func(context.Context) error) error {
 	for _, started := range c.followers.Range {
 		f := started.(*follower)

@@ -122,7 +122,7 @@ func TestDeferredSendWaitsForTheDownloadOfRun(t *testing.T) {
 	sendErr := make(chan error)
 	go func() {
 		<-isDownloading
-		for !alice.isFetching() {
+		for alice.getCurrentFetch() == nil {
 			time.Sleep(time.Millisecond)
 		}
 		_, err := alice.SendDraft(submission.Attach(t.Context()), types.Draft{Group: groupID, Text: "secret"})
@@ -136,12 +136,12 @@ func TestDeferredSendWaitsForTheDownloadOfRun(t *testing.T) {
 	require.Contains(t, dave.listInbox(), "secret")
 }
 
-// isFetching reports whether Run has started a fetch.
-func (d *testDevice) isFetching() bool {
+// getCurrentFetch returns nil until Run has started a fetch.
+func (d *testDevice) getCurrentFetch() *fetchRound {
 	for _, started := range d.followers.Range {
-		return started.(*follower).currentFetch.Load() != nil
+		return started.(*follower).currentFetch.Load()
 	}
-	return false
+	return nil
 }
 
 func TestStalledDownloadFromAFormerRelayBlocksNoMessage(t *testing.T) {
@@ -200,4 +200,24 @@ func (d *testDevice) openWithStalledDownload(isStalled *atomic.Bool) *testDevice
 			return net.ErrClosed
 		}}, sync.OnceFunc(func() { close(closed) })}
 	})
+}
+
+func TestDeferredMessageToAContactIsSavedDuringADownload(t *testing.T) {
+	_, alice, carol, _ := startGroupWithBacklog(t)
+	var isStalled atomic.Bool
+	alice = alice.openWithStalledDownload(&isStalled)
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan error)
+	go func() { done <- alice.Run(ctx) }()
+	alice.relays.WaitUntil("the download stalls", isStalled.Load)
+	download := alice.getCurrentFetch()
+	message, err := alice.Send(new(DeferredSubmission).AttachWithoutWait(ctx), carol.Fingerprint(), "urgent")
+	select {
+	case <-download.done:
+		t.Error("Send has waited for the end of the download")
+	default:
+	}
+	cancel()
+	require.NoError(t, errors.Join(err, <-done))
+	require.Equal(t, types.MessageStateQueued, message.State)
 }
