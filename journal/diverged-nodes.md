@@ -19,6 +19,8 @@ Once terms are not reused, equal terms and indexes mean equal entries again. Ter
 
 The new term is the Unix time, or 1,000 more than the highest known term. A fixed step would give two losses the same terms if the second starts from a disk that has missed the first. A random step could give the lost history the higher term, and it would then win an election.
 
+An independent test ran `node continue` beside the diverged node itself. The command succeeded, but that node then dropped its store and waited for the absent one again. It now keeps the operator's answer if it has committed nothing since (`TestContinueBesideADivergedNodeServes`).
+
 ## Not covered
 
 - Two disks that are both replaced by older images, beside a lagging third node, show nothing, so no term is skipped.

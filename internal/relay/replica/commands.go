@@ -213,6 +213,7 @@ func (n *Node) skipPeer(_ context.Context, request skipRequest) (_ struct{}, ref
 			return nil
 		}
 		l.skipTerms()
+		l.skippedPeer, l.skippedAt = request.Node, l.log.getCommittedID()
 		return l.recordPeerLog(request.Node, peerLog{IsIncomplete: true})
 	})
 	return struct{}{}, errors.Join(err, refusal)

@@ -81,9 +81,14 @@ func (l *loop) receive(message *raftpb.Message) error {
 		l.step(message)
 		return nil
 	}
-	l.divergedTerm = l.log.getCommittedID().Term
+	committed := l.log.getCommittedID()
+	l.divergedTerm = committed.Term
 	l.node.logger.Error("this disk has confirmed writes that the other nodes have replaced; copying their store", "term", l.divergedTerm)
-	return l.restartEmpty(l.node.setStoreAside)
+	if err := l.restartEmpty(l.node.setStoreAside); err != nil || l.skippedPeer == 0 || l.skippedAt != committed {
+		return err
+	}
+	// The operator has just ended the wait for that peer, which also holds for the empty disk.
+	return l.recordPeerLog(l.skippedPeer, peerLog{IsIncomplete: true})
 }
 
 // hasUnrecordedDivergence reports whether a peer has given up entries that no recorded loss covers.

@@ -175,3 +175,22 @@ func TestRepairRefusesToGiveUpWhatAStoppedNodeMayHave(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, damaged)
 }
+
+func TestContinueBesideADivergedNodeServes(t *testing.T) {
+	c := startCluster(t, nil)
+	lagging, emptied, returning, _ := c.stopWithNewerWrites(20)
+	c.machines[emptied].files = vfs.NewCrashableMem()
+	c.startPair(lagging, emptied)
+	c.continueOn(lagging, AcceptLoss)
+	c.put("later", "value")
+	c.waitUntilApplied(emptied, "later")
+	c.syncLogHead(emptied)
+	c.cutPower(lagging)
+	c.cutPower(emptied)
+
+	c.startPair(emptied, returning)
+	_, err := c.getNode(emptied).ContinueWithout(t.Context(), RefuseLoss)
+	require.NoError(t, err)
+	c.put("last", "value")
+	c.waitUntilApplied(returning, "later")
+}

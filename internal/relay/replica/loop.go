@@ -46,7 +46,10 @@ type loop struct {
 	// raft is nil until the recovery has ended.
 	raft     *raft.RawNode
 	peerLogs map[uint64]peerLog
-	floor    voteFloor
+	// skippedPeer is the node of the last skipPeer, and skippedAt was then the last committed entry.
+	skippedPeer uint64
+	skippedAt   entryID
+	floor       voteFloor
 	// suspectsLoss is set from updateLossSuspicion until the relay has a leader.
 	suspectsLoss bool
 	// reportedCommit is the latest peerLog.Committed of any answer.
