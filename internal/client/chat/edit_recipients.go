@@ -82,6 +82,13 @@ func filterEditRecipients(tx *store.Tx, edit store.Message, state *group.Group, 
 	for stored := target.Details.Recipients; len(stored) >= recipientPrefixSize; stored = stored[recipientPrefixSize:] {
 		isRecipient[recipientPrefix(stored)] = true
 	}
+	var laterRows []store.Message
+	if state != nil && len(isRecipient) == 0 {
+		if laterRows, err = tx.ListChatRows(target.Group); err != nil {
+			return nil, err
+		}
+		laterRows = slices.DeleteFunc(laterRows, func(row store.Message) bool { return row.ID <= target.ID })
+	}
 	return slices.DeleteFunc(slices.Clone(recipients), func(recipient profile.Fingerprint) bool {
 		switch {
 		case isUnsent[recipient] || state == nil:
@@ -90,6 +97,12 @@ func filterEditRecipients(tx *store.Tx, edit store.Message, state *group.Group, 
 			return !isRecipient[getRecipientPrefix(recipient)]
 		}
 		member := state.FindMember(recipient) // An earlier release has stored the message.
-		return member == nil || member.ChangedAt >= target.SentAt.Unix()
+		if member == nil || member.ChangedAt != target.SentAt.Unix() {
+			return member == nil || member.ChangedAt > target.SentAt.Unix()
+		}
+		// Within one second, the order of the rows decides. A fetched change does not name its member.
+		return slices.ContainsFunc(laterRows, func(row store.Message) bool {
+			return group.GetAddedMember(row.Details.Headers) == recipient || row.Details.IsGroupChange && row.SentAt.Unix() == member.ChangedAt
+		})
 	}), nil
 }

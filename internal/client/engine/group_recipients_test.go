@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -114,4 +115,38 @@ func TestDepartureIsDatedAfterTheUsersLastMessage(t *testing.T) {
 	notice, err := alice.GetMessage(alice.findMessageID("I left"))
 	require.NoError(t, err)
 	require.False(t, notice.SentAt.Before(last.SentAt.Add(time.Second)))
+}
+
+func TestEditOfAnEarlierReleasesMessageFollowsTheOrderWithinASecond(t *testing.T) {
+	t.Parallel()
+	for name, isAddedFirst := range map[string]bool{"added before": true, "added after": false} {
+		t.Run(name, func(t *testing.T) {
+			group, alice, _, _ := startGroup(t)
+			dave := createTestDevice(t, alice.relays, 3)
+			alice.importDevice(dave)
+			steps := []func(){
+				func() { alice.sendDraft(types.Draft{Group: group.ID, Text: "tpyo"}) },
+				func() { alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint())) },
+			}
+			if isAddedFirst {
+				slices.Reverse(steps)
+			}
+			for _, step := range steps {
+				step()
+			}
+			id := alice.findMessageID("tpyo")
+			require.NoError(t, alice.Store.Update(t.Context(), func(tx *store.Tx) error {
+				row, _, rowErr := tx.GetMessage(id)
+				state, _, err := tx.GetGroup(group.ID)
+				if err := errors.Join(rowErr, err); err != nil {
+					return err
+				}
+				row.Details.Recipients, state.FindMember(dave.Fingerprint()).ChangedAt = nil, row.SentAt.Unix()
+				return errors.Join(tx.SetMessageContent(row), tx.PutGroup(state))
+			}))
+			require.NoError(t, alice.EditMessage(t.Context(), id, "typo"))
+			syncInTurn(alice, dave)
+			require.Equal(t, isAddedFirst, dave.hasRowWithText(group.ID, "typo"))
+		})
+	}
 }
