@@ -65,5 +65,5 @@ A witness admits a record above 16 KiB only within half of its quota. The same t
 
 It found two more effects, which remain:
 
-- The UID skips of some 65 crashes exceed that of a restore, if the restored relay reaches no witness.
+- The UID skips of some 65 crashes exceed that of a restore, if the restored relay reaches no witness. Any crash may be a snapshot, so a bound on their sum would only move the reuse there. `TestKnownIssueOldCopyServesWithoutAWitness` shows it.
 - A store that was restored before the upgrade counts as having lost commits. That is intended, but if its only witness has died, chosen names are deferred until `relay accept-damage --accept-loss`.

@@ -22,6 +22,7 @@ func TestKnownIssueOldCopyServesWithoutAWitness(t *testing.T) {
 		"a stranger takes a chosen name":       checkTakeoverOfAChosenName,
 		"a chosen name is locked out":          checkLockoutOfAChosenName,
 		"a second restore lowers UIDs":         checkUIDsAfterASecondRestore,
+		"a restore after crashes lowers UIDs":  checkUIDsAfterCrashesAndARestore,
 		"a copy from before the growth serves": checkCopyFromBeforeTheGrowth,
 		"a drain is lost":                      checkDrainAfterARestore,
 		"a stopped drain returns":              checkStoppedDrainAfterARollback,
@@ -60,6 +61,22 @@ func checkUIDsAfterASecondRestore(t *testing.T) {
 	restore := backUpRelay(t, relays)
 	restore(historyDirectory)
 	restore(historyDirectory)
+	before := relays.GetLastCursor(alice)
+	restore(t.TempDir())
+	after := relays.GetLastCursor(alice)
+	knownissue.ExpectFailure(t, after.UID >= before.UID, "the cursor went from %+v to %+v", before, after)
+}
+
+func checkUIDsAfterCrashesAndARestore(t *testing.T) {
+	t.Parallel()
+	const crashCount = 90
+	relays := relaytest.Start(t, 1, relaytest.Options{})
+	alice, restore := relays.CreateAccount(0), backUpRelay(t, relays)
+	for range crashCount {
+		relays.Stop(0)
+		require.NoError(t, os.WriteFile(filepath.Join(relays.Config(0).Directory, "store", "SERVING"), nil, 0o600))
+		relays.Restart(0)
+	}
 	before := relays.GetLastCursor(alice)
 	restore(t.TempDir())
 	after := relays.GetLastCursor(alice)
