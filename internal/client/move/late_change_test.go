@@ -7,6 +7,7 @@ import (
 
 	"example.org/vostok/client"
 	"example.org/vostok/internal/address"
+	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/simtest"
 	"example.org/vostok/relay"
 )
@@ -105,5 +106,17 @@ func TestSiblingLearnsLateThatTheDrainWasConfirmed(t *testing.T) {
 		runSteps(t, w, "sync alice.0") // It writes the summary of the release.
 		runSteps(t, w, "sync alice.1")
 		checkChangeState(t, w, "alice.1", client.ChangeStateServed)
+	})
+}
+
+func TestKnownIssueSiblingMissesTheDrainOfAnOfflineMover(t *testing.T) {
+	runScriptWithoutVerdict(t, twoDevices, func(w *simtest.World) {
+		runSteps(t, w, "move alice.0 new stay=0s")
+		time.Sleep(time.Minute)
+		runSteps(t, w, "jump 40d", "destroy old")
+		_ = w.Do("sync alice.1") // It may fail at the former relay.
+		runSteps(t, w, "sync alice.1")
+		state := getStatus(t, w, "alice.1").State
+		knownissue.ExpectFailure(t, state != client.ChangeStateSaved, "alice.1 has the state %q after a finished drain", state)
 	})
 }
