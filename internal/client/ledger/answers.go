@@ -34,6 +34,9 @@ func (d *decider) applyAnswers() {
 		d.RecordReceipt(evidence, now)
 		listed, _ := d.findListed(evidence.Address)
 		d.IsAssumed, d.AwaitsLink = !d.hasStatus(api.DeliveryHandedOver), listed.IsFlagged && d.getReceiptDomainState() == api.DomainUnlinked
+		if d.IsAssumed && d.input.OwnRelays.isVostokRelay(d.GetTarget(evidence.Address).Via) {
+			d.Receipt.SentAt = d.getWritingTime() // Its release answers no queries, and sends no ID.
+		}
 		d.decideHandover()
 	case evidence.Address != "":
 		previous := d.Receipt

@@ -9,9 +9,6 @@ import (
 // hasValidHandover reports whether the receipt is a handover that nothing calls into question.
 func (d *decider) hasValidHandover() bool {
 	receipt := d.Receipt
-	if receipt.SentAt == 0 && d.IsAssumed {
-		receipt.SentAt = d.getWritingTime()
-	}
 	return receipt.IsHandover() && d.isReachable(receipt.Address) && !d.input.Domains.mayHaveLost(receipt, d.estimateArrival()) &&
 		(!d.AwaitsLink || d.getReceiptDomainState() != api.DomainUp)
 }
@@ -38,7 +35,7 @@ func (d *decider) estimateArrival() int64 {
 func (d *decider) decideHandover() {
 	now, state := d.input.Now, d.getReceiptDomainState()
 	d.State, d.Reason, d.Resend, d.CheckedAt = StateDelivered, "", Resend{}, clock.Earliest(d.CheckedAt, now)
-	if d.Receipt.SentAt == 0 && (state == api.DomainUnlinked || state == api.DomainUnknown && d.IsAssumed) {
+	if d.Receipt.SentAt == 0 && state == api.DomainUnlinked && !d.IsAssumed {
 		d.Receipt.SentAt = d.getWritingTime()
 	}
 	d.IsUnverified = !d.input.IsUpdate && (state == api.DomainUnlinked || state == api.DomainUnknown && d.Receipt.SentAt != 0 && d.input.OwnRelays.hasVostokRoute())

@@ -54,3 +54,21 @@ func TestOutdatedNotificationOfADelayIsNoLongerShown(t *testing.T) {
 	s.applyAnswers(stock)
 	require.NotEmpty(t, s.SendTo)
 }
+
+func TestHandoverThroughAStockRelayIsNotRepeatedAfterTheUsersMove(t *testing.T) {
+	crashedLineage := upDomain.Lineage.WithCrashedRunStart(uint64(now.Add(-day).Unix()))
+	for _, firstState := range []api.DomainState{api.DomainUnknown, api.DomainUnlinked} {
+		s := newScenario(t)
+		s.input.WrittenAt, s.input.Domains = now, Domains{}
+		s.submitDelivery()
+		s.advanceClock(ReportDelay)
+		s.applyAnswers(Answer{Via: first, IsStock: true})
+		s.advanceClock(3 * day)
+		s.input.OwnRelays.Relays[0].IsCurrent, s.input.OwnRelays.Relays[1].IsVostok = false, true
+		for _, domain := range []Domain{{State: firstState}, {State: api.DomainUp, Lineage: crashedLineage}} {
+			s.input.Domains[old.Domain()] = domain
+			s.decideAgain()
+			require.True(t, s.State == StateDelivered && !s.NeedsQuery && len(s.SendTo) == 0, "%+v", s.Decision)
+		}
+	}
+}

@@ -65,6 +65,10 @@ func (f OwnRelays) hasVostokRoute() bool {
 	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.IsCurrent && relay.IsVostok })
 }
 
+func (f OwnRelays) isVostokRelay(via address.Address) bool {
+	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.Address == via && relay.IsVostok })
+}
+
 // HasFailingRoute reports whether the relay of a current address does not answer.
 func (f OwnRelays) HasFailingRoute() bool {
 	return slices.ContainsFunc(f.Relays, func(relay Relay) bool { return relay.IsCurrent && relay.IsFailing() })
