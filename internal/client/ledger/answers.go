@@ -250,6 +250,9 @@ func (d *decider) planResend(to address.Address, absentVia []address.Address) {
 	if target.isRefused() {
 		via = absentVia[(slices.Index(absentVia, target.Via)+1)%len(absentVia)]
 	}
+	if target.Problem == ProblemTooLarge {
+		d.editTarget(to, func(stored *Target) { stored.NextSizeLimit = d.findSizeLimit(to) })
+	}
 	d.Resend = Resend{To: append(d.Resend.To, to), Via: cmp.Or(d.Resend.Via, via)}
 	// A relay that has lost the delivery may have lost the recipient's drain too.
 	d.NeedsLookup = d.NeedsLookup || slices.Contains(d.ListLocations(), to) && !target.isRefused()

@@ -126,8 +126,10 @@ type Target struct {
 	Refusal string `json:"refusal,omitempty"`
 	// DelayedAt is when the last notification of a delay was read.
 	DelayedAt time.Time `json:"delayed_at,omitzero"`
-	// SizeLimit is the announced limit under which a repeat was refused for its size, or 0.
+	// SizeLimit is the announced limit under which the last submission repeated one that was too large, or 0.
 	SizeLimit int64 `json:"size_limit,omitempty"`
+	// NextSizeLimit is the announced limit under which a repeat is planned. The submission moves it to SizeLimit.
+	NextSizeLimit int64 `json:"next_size_limit,omitempty"`
 }
 
 func (t Target) isRefused() bool { return t.Problem == ProblemRefused || t.Problem == ProblemTooLarge }
@@ -176,7 +178,8 @@ func (d *Delivery) editTarget(to address.Address, edit func(*Target)) {
 // RecordSubmission notes that the relay of via has taken the delivery for the address to, from any device.
 func (d *Delivery) RecordSubmission(to, via address.Address, now time.Time) {
 	d.editTarget(to, func(target *Target) {
-		target.Via, target.SubmittedAt, target.Count, target.Problem, target.SizeLimit = via, now, target.Count+1, ProblemNone, 0
+		target.Via, target.SubmittedAt, target.Count, target.Problem = via, now, target.Count+1, ProblemNone
+		target.SizeLimit, target.NextSizeLimit = target.NextSizeLimit, 0
 	})
 	if d.SizeRetry.Count > 0 {
 		d.SizeRetry, d.Reason = SizeRetry{}, ""

@@ -35,7 +35,7 @@ func (d *decider) mayFitNow(target Target) bool {
 	if limit == 0 {
 		return d.isBlindRetryDue(target.SubmittedAt, target.Count)
 	}
-	// Input.Size is a lower bound, so a repeat can fail under the same limit.
+	// Input.Size is a lower bound, so a repeat can fail under the same limit. Only the device that has planned it knows that limit.
 	if target.Count > 1 && target.SizeLimit == 0 {
 		d.editTarget(target.Address, func(stored *Target) { stored.SizeLimit = limit })
 		return false

@@ -65,3 +65,15 @@ func TestRetriesAfterTheOwnRelayHasRefusedTheSize(t *testing.T) {
 		require.Equal(t, expectedCount, count)
 	}
 }
+
+func TestSizeLimitThatRisesBeforeTheQueryAfterARepeatCausesAnUpload(t *testing.T) {
+	s := newScenario(t)
+	s.input.Size = 100
+	days := s.listUploadDays(func(int) int64 {
+		if s.GetTarget(old).Count < 2 {
+			return 100
+		}
+		return 200
+	})
+	require.Len(t, days, 3)
+}
