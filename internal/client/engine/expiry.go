@@ -17,6 +17,11 @@ import (
 // checkExpiryClock compares the device's clock with the uptime and its relays' clocks, if the profile has disappearing
 // messages: once, and again after each step of the clock. A relay's failure is no error.
 func (c *Client) checkExpiryClock(ctx context.Context) error {
+	return c.checkExpiryClockWithTimeout(ctx, sendRefreshTimeout)
+}
+
+// checkExpiryClockWithTimeout is checkExpiryClock with timeout for each relay.
+func (c *Client) checkExpiryClockWithTimeout(ctx context.Context, timeout time.Duration) error {
 	if last := c.clockCheckedAt.Load(); last != nil && !c.Records.HasClockStepped(new(*last)) {
 		return nil
 	}
@@ -35,7 +40,7 @@ func (c *Client) checkExpiryClock(ctx context.Context) error {
 	reading, routes, stockCount := c.Clock.Mark(), ownRelays.ListRoutes(""), 0
 	var offsets, webOffsets []time.Duration
 	for _, route := range routes {
-		offset, err := c.Records.MeasureClockOffset(ctx, sendRefreshTimeout, func(ctx context.Context) (api.Info, error) {
+		offset, err := c.Records.MeasureClockOffset(ctx, timeout, func(ctx context.Context) (api.Info, error) {
 			return c.API.GetInfo(ctx, route.Domain())
 		})
 		if errors.Is(err, api.ErrUnsupported) {
@@ -66,6 +71,20 @@ func (c *Client) checkExpiryClock(ctx context.Context) error {
 		tx.OnCommit(func() { c.clockCheckedAt.Store(&reading) })
 		return apply(tx, offset)
 	})
+}
+
+// eraseExpiredMessages checks the clock first if a message has expired by it. It only logs a failure.
+func (c *Client) eraseExpiredMessages(ctx context.Context) {
+	first, err := profile.Read(c.Profile, func(tx *store.Tx) ([]store.Message, error) { return tx.ListExpiringMessages(1) })
+	if err == nil && len(first) > 0 && first[0].IsDeleted(c.Clock.Now()) {
+		err = c.checkExpiryClockWithTimeout(ctx, refreshLoginTimeout)
+	} else if err == nil {
+		err = c.Chat.PostponeUnsentExpiries(ctx)
+	}
+	if err == nil {
+		_, err = c.Chat.DeleteExpiredMessages(ctx)
+	}
+	c.LogFailure(ctx, "delete expired messages", err)
 }
 
 // deleteExpiredMessages is the step of Run.

@@ -148,7 +148,7 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 	if isOnline {
 		c.LogFailure(ctx, "check clock", c.checkExpiryClock(ctx))
 	}
-	if !isRunning.Load() {
+	if hasRead.Load() && !isRunning.Load() {
 		c.eraseExpiredMessages(ctx)
 	}
 	result.unreadErr = fetcher.findUnreadMail()
@@ -164,15 +164,6 @@ func (c *Client) fetchAndAdoptMemberChanges(ctx context.Context) (time.Time, err
 		return time.Time{}, err
 	}
 	return time.Time{}, c.readBeforeSending(ctx)
-}
-
-// eraseExpiredMessages uses no network, and only logs a failure.
-func (c *Client) eraseExpiredMessages(ctx context.Context) {
-	err := c.Chat.PostponeUnsentExpiries(ctx)
-	if err == nil {
-		_, err = c.Chat.DeleteExpiredMessages(ctx)
-	}
-	c.LogFailure(ctx, "delete expired messages", err)
 }
 
 // waitForFollower returns nil once Run has stored the mail that waits for owner, which a second connection would

@@ -52,6 +52,9 @@ func (c *Client) sendWith(ctx context.Context, queue, submit func(context.Contex
 	if errors.Is(readErr, errOffline) { // With the work saved, a slow relay gets as long as a submission would wait.
 		readErr = c.refreshIfOnline(ctx, slowProbeTimeout)
 	}
+	if !result.isComplete { // The device's own clock decides only after the last attempt to reach a relay.
+		c.eraseExpiredMessages(ctx)
+	}
 	if readErr == nil {
 		readErr = submit(ctx)
 	}
