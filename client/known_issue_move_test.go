@@ -1,0 +1,97 @@
+package client_test
+
+import (
+	"crypto/tls"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"example.org/vostok/client"
+	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/network"
+	"example.org/vostok/internal/testnet"
+	"example.org/vostok/relay"
+	"example.org/vostok/relay/relaytest"
+)
+
+// The relay ignores the mailed order of a suspended account, and the device makes no request after the move.
+func TestKnownIssueQueuedMoveOffASuspendedAccountStartsNoDrain(t *testing.T) {
+	f := startMoveFixture(t, 2)
+	mover, oldLogin := f.seedUser(nil)
+	mover.requireSync()
+	applyAction := func(action relay.AccountAction) relay.AccountInfo {
+		info, err := f.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Address: oldLogin.Address.String(), Action: action})
+		require.NoError(t, err)
+		return info
+	}
+	messageCount := applyAction(relay.AccountSuspend).Messages
+	mover.removeAPI(f.Domain(0))
+	result, err := mover.Move(t.Context(), f.Domain(1), client.MoveOptions{})
+	require.NoError(t, err)
+	f.WaitUntil("the old relay has any mailed order", func() bool {
+		return result.State == client.ChangeStateSaved || f.GetStatus(0).Drains > 0 || applyAction(relay.AccountShow).Messages > messageCount
+	})
+	applyAction(relay.AccountResume)
+	drainCount := f.GetStatus(0).Drains
+	knownissue.ExpectFailure(t, result.State == client.ChangeStateSaved || drainCount == 1,
+		"the move is %s with %d drains, expected the state saved or 1 drain", result.State, drainCount)
+}
+
+// serveNotFound answers 404 on the HTTPS port that options had for the relay of domain.
+func serveNotFound(t *testing.T, authority *testnet.Authority, domain string, options *relay.Options) {
+	certificatePEM, keyPEM, err := authority.Issue(domain)
+	require.NoError(t, err)
+	certificate, err := tls.X509KeyPair(certificatePEM, keyPEM)
+	require.NoError(t, err)
+	server := &httptest.Server{
+		Listener: options.Listeners[network.HTTPS],
+		Config:   &http.Server{Handler: http.NotFoundHandler(), ReadHeaderTimeout: time.Minute},
+		TLS:      &tls.Config{Certificates: []tls.Certificate{certificate}},
+	}
+	delete(options.Listeners, network.HTTPS)
+	server.StartTLS()
+	t.Cleanup(server.Close)
+}
+
+// A move stays saved while record relays that are only stopped lack its locator. Dead ones are not waited for.
+func TestKnownIssueRecordRelaysThatAnswer404CountAsDead(t *testing.T) {
+	t.Parallel()
+	const relayCount, maxSyncCount = 5, 10
+	var authority *testnet.Authority
+	var recordRelays []string
+	f := &moveFixture{t: t}
+	f.Network = relaytest.Start(t, relayCount, relaytest.Options{
+		EditNetworkFile: func(_ *network.File, issuer *testnet.Authority) { authority = issuer },
+		ConfigureOptions: func(index int, options *relay.Options) {
+			if recordRelays != nil && slices.Contains(recordRelays, f.Domain(index)) {
+				serveNotFound(t, authority, f.Domain(index), options)
+			}
+		},
+	})
+	mover := f.createUser(0)
+	recordRelays = mover.requireStatus().RecordRelays
+	require.Len(t, recordRelays, 3)
+	var targetIndex int
+	for index := 1; index < relayCount; index++ {
+		if f.Stop(index); !slices.Contains(recordRelays, f.Domain(index)) {
+			targetIndex = index
+		}
+	}
+	for index := 1; index < relayCount; index++ {
+		f.RestartWithoutWitnesses(index)
+	}
+	result, err := mover.Move(t.Context(), f.Domain(targetIndex), client.MoveOptions{})
+	require.NoError(t, err)
+	// On a busy machine, a write can time out before the 404 arrives.
+	state := result.State
+	for syncCount := 0; state == client.ChangeStateSaved && syncCount < maxSyncCount; syncCount++ {
+		f.Clock().Jump(time.Minute)
+		mover.requireSync()
+		state = mover.requireStatus().State
+	}
+	knownissue.ExpectFailure(t, state == client.ChangeStateSaved, "the move is %s without a locator record, expected saved", state)
+}

@@ -1,0 +1,73 @@
+package engine
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ProtonMail/go-crypto/openpgp/armor"
+	"github.com/ProtonMail/go-crypto/openpgp/packet"
+	"github.com/stretchr/testify/require"
+
+	"example.org/vostok/client/types"
+	"example.org/vostok/internal/format/cert/certtest"
+	"example.org/vostok/internal/knownissue"
+	"example.org/vostok/internal/testutil"
+)
+
+// The recipients are chosen when Bob queues the message, before he has fetched the addition.
+func TestKnownIssueQueuedGroupMessageMissesANewMember(t *testing.T) {
+	group, alice, bob, _ := startGroup(t)
+	dave := createTestDevice(t, alice.relays, 0)
+	alice.importDevice(dave)
+	alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
+	alice.relays.WaitUntilSettled()
+	_, err := bob.openOfflineChat().SendDraft(t.Context(), types.Draft{Group: group.ID, Text: "queued"})
+	require.NoError(t, err)
+	syncInTurn(bob)
+	bob.sendDraft(types.Draft{Group: group.ID, Text: "later"})
+	syncInTurn(bob, alice, dave)
+	require.Contains(t, alice.listInbox(), "queued")
+	inbox := dave.listInbox()
+	require.Contains(t, inbox, "later")
+	knownissue.ExpectFailure(t, slices.Contains(inbox, "queued"), "the new member has %q, expected the queued message too", inbox)
+}
+
+// canDecryptSessionKey reports whether key decrypts the first key packet of the PGP/MIME message raw.
+func canDecryptSessionKey(t *testing.T, raw []byte, key *packet.PrivateKey) bool {
+	t.Helper()
+	block, err := armor.Decode(bytes.NewReader(raw))
+	require.NoError(t, err)
+	first, err := packet.Read(block.Body)
+	require.NoError(t, err)
+	keyPacket, isKeyPacket := first.(*packet.EncryptedKey)
+	require.True(t, isKeyPacket, "the first packet is a %T, expected a key packet", first)
+	return keyPacket.Decrypt(key, nil) == nil
+}
+
+func TestKnownIssueHeldUpdateStaysEncryptedToAReplacedSubkey(t *testing.T) {
+	testutil.SkipIfShort(t)
+	relays, alice, _ := startChat(t, 3)
+	login := relays.CreateAccount(1)
+	entity, _ := certtest.NewPlainKey(t, login.Address)
+	revokedKey := entity.Subkeys[0].PrivateKey
+	alice.importEntity(entity, login.Address)
+	_, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{RetireLocator: true})
+	require.NoError(t, err)
+	require.NoError(t, entity.Subkeys[0].Revoke(packet.KeyCompromised, "", nil))
+	require.NoError(t, entity.AddEncryptionSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA, Curve: packet.Curve25519}))
+	alice.importEntity(entity, login.Address)
+	syncDevices(alice)
+	require.Empty(t, relays.FetchMail(login), "the hold has ended before the import")
+	relays.WaitUntil("the move is served", func() bool {
+		relays.Clock().Jump(2 * time.Minute)
+		status, err := alice.GetStatus(t.Context())
+		require.NoError(t, err)
+		return status.State == types.ChangeStateServed
+	})
+	updates := relays.FetchMail(login)
+	require.NotEmpty(t, updates)
+	isLeaked := slices.ContainsFunc(updates, func(raw []byte) bool { return canDecryptSessionKey(t, raw, revokedKey) })
+	knownissue.ExpectFailure(t, !isLeaked, "the revoked subkey decrypts the update")
+}
