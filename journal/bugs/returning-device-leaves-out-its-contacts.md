@@ -11,5 +11,5 @@ it adopted a sibling's ordinary change.
 
 **Test.** `TestOnlyAContactWhoTurnsUpAfterTheDeviceHasSeenTheExpiryIsLeftOut`.
 
-**Cost.** A contact who turns up between the expiry and that moment gets an update that they may not need. So do, once, those whom an
-upgraded profile has gained since the expiry.
+**Cost.** A contact who turns up between the expiry and that moment gets an update that they may not need. For upgraded profiles, see
+[the migration](upgrade-updates-late-contacts.md).

@@ -35,6 +35,7 @@ var migrations = [schemaVersion][]func(*Tx) error{
 	5: {
 		migrateRevisions,
 		migrateEligibility,
+		migrateTimelyContacts,
 	},
 }
 
