@@ -35,7 +35,7 @@ func (s *Server) buildProtocolServers(set *services) map[network.Service]protoco
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Gate: set.gate, Memory: set.memory, Clock: timeSource, Logger: logger,
 		MaxMessageBytes: limits.MessageBytes, ServerMetadata: s.buildServerMetadata(),
 		ServeAPI: set.api.ServeTunneled, MoveLinks: set.moveLinks, Records: set.records, RecordDownload: set.shutdown.RecordDownload,
-		FindDeliveredUID: set.drains.FindDeliveredUID,
+		FindDeliveredUID: set.drains.FindDeliveredUID, IdentityKey: set.identityKey, Domain: s.config.Domain,
 	}
 	if set.push = s.buildPushService(set); set.push != nil {
 		imapDependencies.AddDeviceToken = set.push.AddToken

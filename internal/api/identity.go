@@ -33,5 +33,10 @@ func (c *Client) CheckIdentity(ctx context.Context, domain, pin string) (isProve
 	var info Info
 	challenge := rand.Text()
 	err := c.send(ctx, request{domain: domain, method: http.MethodGet, path: PathInfo + "?" + QueryChallenge + "=" + challenge}, &info)
-	return err == nil && info.ComputeIdentityPin() == pin && eddsa.Verify(info.IdentityKey, FormatIdentityStatement(domain, challenge), info.IdentityProof), err
+	return err == nil && info.ProvesIdentity(domain, pin, challenge), err
+}
+
+// ProvesIdentity reports whether i.IdentityKey has the digest pin, and has signed challenge for domain.
+func (i Info) ProvesIdentity(domain, pin, challenge string) bool {
+	return i.ComputeIdentityPin() == pin && eddsa.Verify(i.IdentityKey, FormatIdentityStatement(domain, challenge), i.IdentityProof)
 }

@@ -101,10 +101,10 @@ func (c *Service) GuardLogin(ctx context.Context, login api.Credentials) error {
 
 func (c *Service) checkIdentity(ctx context.Context, domain, pin string) (isProved bool, _ error) {
 	select {
-	case result := <-c.identityChecks.DoChan(domain+" "+pin, func() (any, error) { return c.API.CheckIdentity(ctx, domain, pin) }):
+	case result := <-c.identityChecks.DoChan(domain+" "+pin, func() (any, error) { return c.requestIdentityProof(ctx, domain, pin) }):
 		isCallerFailure := errors.Is(result.Err, context.Canceled) || errors.Is(result.Err, context.DeadlineExceeded) || errors.Is(result.Err, profile.ErrRelaySkipped)
 		if result.Shared && isCallerFailure && ctx.Err() == nil {
-			return c.API.CheckIdentity(ctx, domain, pin)
+			return c.requestIdentityProof(ctx, domain, pin)
 		}
 		return result.Val.(bool), result.Err
 	case <-ctx.Done():

@@ -67,6 +67,9 @@
 //	    The same, while mail and later commands go on: "* XVOSTOK ASYNC TAG STATUS {LENGTH}".
 //	    Up to 4 run at once, for 25 s each. A watched lookup is later named in
 //	    "* XVOSTOK CHANGED KEY...".
+//	XIDENTITY CHALLENGE
+//	    Before the login, answers "* XIDENTITY KEY PROOF": IdentityKey and IdentityProof of
+//	    api.Info, in hexadecimal. A device asks for them if the HTTPS port fails.
 //
 // # Batches
 //

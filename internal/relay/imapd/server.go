@@ -3,6 +3,7 @@ package imapd
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"net/http"
 	"time"
@@ -55,6 +56,9 @@ type Dependencies struct {
 	MoveLinks      MoveLinks
 	// FindDeliveredUID returns the UID through which a drain has brought the mail of owner to another of its addresses.
 	FindDeliveredUID func(ctx context.Context, owner address.Address) (uint32, error)
+	// IdentityKey signs the challenge of XIDENTITY for Domain.
+	IdentityKey ed25519.PrivateKey
+	Domain      string
 	// ServeAPI answers the request of an account that has logged in.
 	ServeAPI func(request *http.Request, holder account.Account) (status int, body []byte)
 }

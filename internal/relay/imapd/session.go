@@ -115,6 +115,7 @@ var handlers = map[string]handler{
 	"ID":           {states: stateAny, run: (*session).runID, skipsConfirmation: true},
 	"LOGIN":        {states: stateNotAuthenticated, run: (*session).runLogin},
 	"AUTHENTICATE": {states: stateNotAuthenticated, run: (*session).runAuthenticate},
+	"XIDENTITY":    {states: stateNotAuthenticated, run: (*session).runIdentity, skipsConfirmation: true},
 	"SELECT":       {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, false) }, skipsConfirmation: true, isSelection: true},
 	"EXAMINE":      {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runSelect(c, true) }, skipsConfirmation: true, isSelection: true},
 	"LIST":         {states: stateLoggedIn, run: func(s *session, c *command) error { return s.runList(c, "LIST") }},
