@@ -348,7 +348,7 @@ func TestRefusalOfARecordRelayReachesTheUser(t *testing.T) {
 	const schedule = "relay old\nrelay new\nrelay other\nuser alice old offline\nuser dave old offline\nuser bob other\n" +
 		"user erin old offline\ncontacts bob alice dave erin\n0s move dave new\n90m move erin new\n3h move alice new"
 	runStrictly(t, schedule, simtest.Options{
-		ConfigureRelay: func(config *relay.Config) { config.Records.QuotaBytes = 4000 },
+		ConfigureRelay: func(config *relay.Config) { config.Records.QuotaBytes = 4600 },
 		Script: func(w *simtest.World) {
 			time.Sleep(3*time.Hour + time.Minute)
 			if problem := getStatus(t, w, "alice").Problem; !strings.Contains(problem, "refuses your records") || !strings.Contains(problem, "quota") {
