@@ -22,7 +22,11 @@ WITH account AS (SELECT CAST(value AS TEXT) AS body FROM state WHERE name = 'acc
 retirement AS (SELECT max(value ->> 'time') AS time FROM account, json_each(body, '$.changes') WHERE value ->> 'retires_locator'),
 exchanges AS (
 	SELECT contact, outgoing, stored_at FROM messages
-	UNION ALL SELECT deliveries.contact, outgoing, stored_at FROM deliveries JOIN messages ON id = message)
+	UNION ALL SELECT deliveries.contact, outgoing, stored_at FROM deliveries JOIN messages ON id = message
+	UNION ALL SELECT member.value ->> 'fingerprint', 1, written_at
+	FROM (SELECT group_id, max(stored_at) AS written_at FROM messages WHERE outgoing GROUP BY group_id)
+		JOIN groups ON groups.id = group_id, json_each(CAST(groups.state AS TEXT), '$.members') AS member
+	WHERE member.value ->> 'removed' IS NULL AND written_at >= max(1000 * (member.value ->> 'changed_at'), (SELECT time FROM retirement)))
 UPDATE contacts SET approved_at = 0
 WHERE last_seen > (SELECT time FROM retirement) AND described_at != active_at + 1
 	AND (deleted_at != 0 OR name_revision = 0 AND (SELECT json_array_length(body, '$.devices') FROM account) > 1)
