@@ -34,6 +34,7 @@ type Copies struct {
 	options      CopyOptions
 	settings     []setting
 	accountKinds []accountKind
+	seals        sealCache
 
 	wakeWriter, wakeRecovery chan struct{}
 	missingAccounts          chan address.Address

@@ -164,11 +164,9 @@ func (w *outboxWriter) startExchange(ctx context.Context, current cursor, positi
 
 // writeCopies returns the number of leading entries that the witness at domain has, or has refused for their size. position covers their commits.
 func (c *Copies) writeCopies(ctx context.Context, domain string, position api.Position, entries []namedCopy) (writtenCount int) {
-	var operations []api.RecordOperation
+	operations := make([]api.RecordOperation, 0, 1+len(entries))
 	for _, entry := range append([]namedCopy{c.options.buildPositionCopy(position)}, entries...) {
-		signer := c.options.newCopySigner(entry.name)
-		sealed, _ := signer.Seal(c.options.deriveKey("encryption"), entry.revision, entry.value) // Put has checked the size.
-		operations = append(operations, api.RecordOperation{Relay: domain, Key: signer.Key(), Write: &sealed})
+		operations = append(operations, c.seals.buildWrite(c.options.Options, domain, entry))
 	}
 	for index, result := range c.options.Exchange(ctx, operations) {
 		switch {
@@ -218,6 +216,7 @@ func (w *outboxWriter) trimOutbox(ctx context.Context) error {
 		w.trimmedRevision = entries[len(entries)-1].revision
 	} else if err == nil {
 		w.trimmedRevision, w.trimAt = writtenRevision, time.Time{}
+		w.seals.clearSeals()
 	}
 	return err
 }
