@@ -29,6 +29,12 @@ func (d Drain) IsOverdue(removal Removal, now time.Time) bool {
 		removal.At.Add(timing.DrainDuration).Before(deadline)
 }
 
+// IsWronglyUnstarted reports whether the drain became overdue by a clock that has since been set back. It then
+// starts like any other, because a relay that is down gives no proof and needs a mailed order.
+func (d Drain) IsWronglyUnstarted(removal Removal, now time.Time) bool {
+	return d.IsUnstarted && now.Before(removal.At.Add(timing.DrainDuration))
+}
+
 // IsRetirementAssumed reports whether the retirement is due although the relay has never confirmed the
 // drain. Only an earlier release stores that state, which ApplyOverdue replaces.
 func (d Drain) IsRetirementAssumed() bool {

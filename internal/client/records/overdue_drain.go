@@ -46,6 +46,9 @@ func expireDrains(tx *store.Tx, a *announce.Account, now time.Time) (hasChanged 
 		if removal.IsOrdered = removal.IsOrdered || isUnforwarded; removal.IsOrdered && drain.IsUnstarted {
 			drain.IsUnstarted, drain.LapsedVersion = false, removal.ConfirmedVersion
 		}
+		if drain.IsWronglyUnstarted(removal, now) {
+			drain = ledger.Drain{}
+		}
 		// The mailbox of a removal without forwarding has all its mail, so its fetch does not wait for this proof.
 		if isOverdue := drain.IsOverdue(removal, now) && (!isUnforwarded || !change.Unforwarded) || drain.IsRetirementAssumed(); isOverdue || drain.HasTimedOut() {
 			isVostokRelay, err := IsVostokRelay(tx, a, owner)
