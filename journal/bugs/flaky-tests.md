@@ -29,3 +29,8 @@ reports no later message. `TestSelectReportsNoMessageBeyondItsNextUID` failed 9 
 
 `TestLargestFileArrivesIntact` exceeded a wait of one minute under the race detector. It took 142 seconds beside the other tests of its process, and 42 in a process of
 its own on a loaded machine. CI now runs the tests with large files one at a time, with the race detector and the same limits.
+
+`TestFormerRelayKeepsItsIdentity` failed once with the race detector, and in 7 of 10 parallel runs on 2 cores. A sync gives a relay that failed last time one second of real time,
+which had to cover the proof of its identity and an Argon2 login. That is by design: once an hour the relay gets the whole timeout. The test now advances the clock to that sync,
+and again requires the drain after one. The trace also showed two bugs. Even the hourly sync gave the proof only 3 seconds to connect, so a slower former relay was never fetched
+(`TestSlowFormerRelayGetsTheWholeTimeoutForItsProofOncePerInterval`). And the Argon2 login that follows the proof of a returned relay had 3 seconds; it now has 15.

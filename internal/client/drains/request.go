@@ -123,7 +123,7 @@ func (o outcome) apply(tx *store.Tx, a *announce.Account, now time.Time) error {
 
 // fetchPhase asks a relay that has given its proof about the drain, without naming any target.
 func (c *Service) fetchPhase(ctx context.Context, obligation Obligation) (ledger.DrainPhase, error) {
-	ctx, cancel := context.WithTimeout(ctx, obligation.RequestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, profile.AccountRequestTimeout)
 	defer cancel()
 	switch _, err := c.API.GetDrain(ctx, obligation.Login); {
 	case api.HasCode(err, api.CodeRetired):

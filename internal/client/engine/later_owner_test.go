@@ -73,22 +73,6 @@ func TestLaterOwnerGetsNoPasswordOfAPinnedRelay(t *testing.T) {
 	}
 }
 
-// syncUntilDraining repeats Sync, which waits only briefly for a former relay, until relay 1 has confirmed the drain.
-func syncUntilDraining(mover *testDevice) {
-	mover.relays.WaitUntil("relay 1 drains the former address", func() bool {
-		syncDevices(mover)
-		a, err := mover.Records.ReadAccount()
-		require.NoError(mover.t, err)
-		for _, drain := range a.Progress.Drains {
-			if drain.Forwarding && mover.relays.GetStatus(1).Drains == 1 {
-				return true
-			}
-		}
-		mover.relays.Clock().Jump(time.Minute)
-		return false
-	})
-}
-
 func TestFormerRelayKeepsItsIdentity(t *testing.T) {
 	t.Parallel()
 	for name, restart := range map[string]func(*testing.T, *relaytest.Network){
@@ -105,7 +89,9 @@ func TestFormerRelayKeepsItsIdentity(t *testing.T) {
 			relays.Stop(1)
 			mover.moveTo(0)
 			restart(t, relays)
-			syncUntilDraining(mover)
+			relays.Clock().Jump(slowRelayInterval) // Until then, failingRelayTimeout limits the proof and the Argon2 login in real time.
+			syncDevices(mover)
+			require.EqualValues(t, 1, relays.GetStatus(1).Drains)
 		})
 	}
 }
@@ -125,7 +111,7 @@ func TestRelayThatReturnsAfter30DaysDrainsAChosenPassword(t *testing.T) {
 	})
 	relays.Restart(1)
 	relays.Clock().Jump(2 * time.Hour)
-	syncUntilDraining(mover)
+	syncDevices(mover)
 	status, err := mover.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []types.DrainStatus{{Address: former, EndsAt: status.Drains[0].EndsAt, Forwarding: true}}, status.Drains)

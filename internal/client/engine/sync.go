@@ -186,7 +186,9 @@ func (p *mailboxFetcher) openMailbox(ctx context.Context, mailbox store.Mailbox)
 	}
 	dialCtx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if timeout != 0 {
+	if timeout == 0 { // The skip list would limit the relay's proof of its identity.
+		dialCtx = profile.WithSkipList(dialCtx, &profile.SkipList{})
+	} else {
 		go func() {
 			select {
 			case <-p.connected:
