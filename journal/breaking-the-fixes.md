@@ -35,7 +35,6 @@ The files in `bugs/` have each fix.
 
 | Find | Why |
 |---|---|
-| Mail older than a day is not forwarded again from a target that is blocked for one subscriber, or from a stock relay that has banned them. `013c8072` forwarded it. | Undoing the skip would bring back deleted messages and removed members whenever a subscriber adds a relay, which is plain use. |
 | A connection that breaks as Delta Chat opens a restored mailbox repeats deleted mail | Undoing that part loses mail after every such break. |
 | After about 90 crashes, a restore without a witness can lower the UIDs | A cap on the skips moves the reuse to snapshots. |
 | A relay that has ever been restored defers chosen names while its only witness is dead | It is an upgrade step. |

@@ -31,7 +31,26 @@ The app forgets a deleted handshake at its next daily housekeeping, and any othe
 | The earlier target's relay is down for a minute, or has no such mailbox, within 15 minutes of the change | Everything. The queue needs up to 5 minutes to notice an outage, and a repeat is better than a loss. |
 
 So a join request of the last day can still be repeated when the earlier target is removed. A shorter period would lose mail if the device's clock is ahead and its update is late.
-A relay that works for other relays but is blocked for the user counts as having delivered its older mail; `relay forward` to a further address sends that again.
 
 We hoped that the sender address of the list would show whether the app can reach the earlier target. Core 2.62 sends it from the added address, whether or not the earlier one works.
 A delivery query does not tell either: it hides a fetch for a week.
+
+## Mail at a target that is blocked for the user
+
+The rules above lost the older mail at a relay that works for other relays, but not for the user. `013c8072` had forwarded it.
+
+| Option | Result |
+|---|---|
+| Forward everything when the earlier target is removed | Not built. Every second move would bring back deleted messages. |
+| Skip only what a query reports as fetched, at once | Not built. The report comes a week late, so every second move would repeat a week. |
+| A new query for "unfetched for a day" | Not built. Any sender could then see on which day a user was online. |
+| Query daily for 8 days, and then forward what is not fetched | Chosen. A Vostok target causes neither a loss nor a repeat, and the mail of a blocked one is 8 days late. |
+
+Chat from Delta Chat has no delivery ID, so an override derives one from a random salt and the UID. Mail from before the drain gets none: the target may have got it directly, and
+a mailbox that has deleted it stores a repeat with a new ID. Such mail counts as fetched if the old mailbox or the next message says so.
+
+A stock relay reports nothing, so a ban there cannot be told from plain use. Its removal forwards everything, as on `013c8072`. So does the end of a drain that a
+closing date cuts short, and minimizing the relay.
+
+The catch-up of an old address that is added again [still trusts](../README.md#known-issues) a target that answers. The app searches once, at its first login, and
+no evidence exists by then.

@@ -58,8 +58,8 @@ func (s *Server) buildDrainServices(set *services) {
 	logger := s.options.Logger
 	var prober *deliveries.Service
 	set.drains = drain.New(drain.Options{
-		ProbeMailbox: func(ctx context.Context, recipient address.Address) api.DeliveryAnswer {
-			return prober.ProbeMailbox(ctx, recipient)
+		QueryMailbox: func(ctx context.Context, recipient address.Address, ids []api.DeliveryID) []api.DeliveryAnswer {
+			return prober.QueryMailbox(ctx, recipient, ids)
 		},
 		Store: s.store, Accounts: set.accounts, Mailboxes: set.mailboxes, Queue: set.queue, Clock: set.expiryClock, Logger: logger,
 		Duration: time.Duration(s.config.Retention.Drain), AdmitRecipients: set.gate.AdmitCopies, GetClosingDate: shutdown.GetClosingDate,

@@ -11,4 +11,4 @@ has no mailbox, and the last day's when the user removes the earlier one, which 
 **Tests.** `TestMailOfAFailedTargetDoesNotCountAsDelivered`, `TestSkippedMailIsForwardedIfTheEarlierTargetHasNoMailbox`, `TestLastDayOfSkippedMailIsForwardedWhenTheEarlierTargetIsRemoved`.
 
 **Cost.** A query per target for each search of a catch-up, which waits up to 5 s for it, and one every 20 s for 15 minutes after an addition. A second move repeats a day's mail.
-Older mail at a target that fails for the user alone is still [not forwarded again](../../README.md#known-issues).
+Older mail [follows later](older-mail-at-a-blocked-target.md).

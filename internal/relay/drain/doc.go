@@ -23,7 +23,8 @@
 //     reported as refused, or skipped if it is a slice.
 //   - A target that is added later gets all stored mail too: after two such changes, at most
 //     once in 5 minutes. If an earlier target stays, that omits the updates that every linked
-//     device has. An override omits what an earlier target has confirmed (override_replay.go).
+//     device has. An override omits what an earlier target has confirmed (override_replay.go),
+//     and forwards that later unless the target reports its fetch (override_fetch_check.go).
 //   - An override retires no address that is in use, and its end undoes no removal (override.go).
 //   - At most 1,024 messages or 64 MiB are queued per target. The rest waits in the mailbox,
 //     and delays no other target, until the drain's end queues all of it. Each copy beyond the first counts against

@@ -61,8 +61,8 @@ type Options struct {
 	// AdmitRecipients, unless nil, limits the rate of the copies that a drain makes
 	// beyond the first of each message. Those over the limit wait.
 	AdmitRecipients func(owner address.Address, recipientCount int) error
-	// ProbeMailbox, unless nil, returns the present answer of recipient's relay about a delivery that does not exist.
-	ProbeMailbox func(ctx context.Context, recipient address.Address) api.DeliveryAnswer
+	// QueryMailbox, unless nil, returns the present answer of recipient's relay for each of ids.
+	QueryMailbox func(ctx context.Context, recipient address.Address, ids []api.DeliveryID) []api.DeliveryAnswer
 	// MemoryBytes, unless zero, lowers the limit on the memory for the targets of all
 	// drains. Beyond it, a forward reads the row of its drain.
 	MemoryBytes int64
@@ -79,6 +79,7 @@ type Service struct {
 	countCache     countCache
 	wakeLossScan   chan struct{}
 	relianceChecks chan relianceCheck
+	fetchChecks    chan address.Address
 	// These are nil without KeepCopies.
 	copies    *witness.Copies
 	wallClock *clock.Clock
@@ -97,6 +98,7 @@ func New(options Options) *Service {
 		options: options, routes: keytable.NewCache[route](int(min(cmp.Or(options.MemoryBytes, maxMemoryBytes), maxMemoryBytes))),
 		retiresFrom:  options.Clock.Now().Add(options.Duration / startGraceDivisor),
 		wakeLossScan: make(chan struct{}, 1), relianceChecks: make(chan relianceCheck, maxRelianceChecks),
+		fetchChecks: make(chan address.Address, maxRelianceChecks),
 	}
 	s.NoteLoss() // The previous run may have ended before its scan.
 	s.timers = schedule.New(options.Store, options.Clock, options.Logger, tableTimers, s.handleTimer)
@@ -159,6 +161,7 @@ func (s *Service) stopForwarding(tx *store.Tx, current *state) error {
 		return nil
 	}
 	current.startedAt, current.endsAt, current.targets, current.isOverride = time.Time{}, time.Time{}, nil, false
+	current.fetchCheckState = fetchCheckState{}
 	return s.options.Mailboxes.SetDraining(tx, current.owner, false)
 }
 
@@ -241,7 +244,7 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 		if err := errors.Join(s.extendWhileInUse(tx, current), s.forwardBacklog(tx, current, prefetched)); err != nil {
 			return err
 		}
-		now := s.options.Clock.Now()
+		now, isChecking := s.options.Clock.Now(), s.requestFetchCheck(tx, current)
 		if end := s.getEnd(current); now.Before(end) {
 			if !now.Before(current.endsAt) {
 				s.timers.Add(tx, end, reference)
@@ -251,7 +254,7 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 			s.timers.Add(tx, now.Add(unreadCopyDelay), reference)
 			return nil
 		}
-		if current.hasBacklog() && now.Sub(s.getEnd(current)) < timing.QueueLifetime {
+		if (isChecking || current.hasBacklog()) && now.Sub(s.getEnd(current)) < timing.QueueLifetime {
 			s.scheduleRetry(tx, current)
 			return nil
 		}

@@ -269,6 +269,9 @@ func (s *Service) appendTracked(tx *store.Tx, current *state, targets []*target,
 		}
 		entry.pendingCount, entry.pendingBytes = entry.pendingCount+1, entry.pendingBytes+byteCount
 	}
+	if current.isOverride && !message.IsSliced() {
+		message.DeliveryIDs = []api.DeliveryID{current.selectDeliveryID(uid, message.GetDeliveryID(0))}
+	}
 	if message.SourceDomain == envelope.UnverifiedSource {
 		uid = importedUID
 	}

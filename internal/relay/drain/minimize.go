@@ -34,6 +34,9 @@ func LoadMove(reader store.Reader, holder account.Account) (move Move, err error
 		forwardedUID: current.forwardedUID, generation: current.generation, stripsIDs: current.stripsIDs,
 	}
 	for _, entry := range current.targets {
+		if entry.skippedUID > max(current.deliveredUID, current.fetchedUID) && !current.hasEarlierTarget(entry) { // A minimal relay makes no fetch check.
+			entry.missingChat = entry.missingChat.addRange(uidRange{max(current.deliveredUID, current.fetchedUID) + 1, entry.skippedUID})
+		}
 		ended.forwardedUID = max(ended.forwardedUID, entry.getForwardedUID())
 		if isLocal := entry.address.Domain() == current.owner.Domain(); isLocal && entry.hasBacklog() {
 			move.LocalBacklogCount++

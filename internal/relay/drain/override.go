@@ -88,7 +88,8 @@ func (s *Service) applyOverride(tx *store.Tx, current *state, forwardTo []addres
 	}
 	s.scheduleBacklog(tx, current)
 	previous := current.targets
-	return errors.Join(s.setForwarding(tx, current, forwardTo), s.skipDeliveredMail(tx, current, previous, changedAt), s.putCopy(tx, current, phaseDraining))
+	return errors.Join(s.setForwarding(tx, current, forwardTo), s.skipDeliveredMail(tx, current, previous, changedAt),
+		s.prepareFetchCheck(tx, current), s.putCopy(tx, current, phaseDraining))
 }
 
 // removeTargets returns the address to its owner's phase. An active address that nobody fetches would accept mail for ever.
@@ -131,18 +132,22 @@ func (s *Service) findLastUse(reader store.Reader, current *state) (time.Time, e
 }
 
 // computeEndOfUse returns the earliest end of an override. Its app never says that it has removed
-// the address, or has added it again, so the drain lasts its whole duration after the last use. An app
-// that keeps the address does not keep the relay from closing.
+// the address, or has added it again, so the drain lasts its whole duration after the last use, and
+// until its last fetch check. Neither keeps the relay from closing.
 func (s *Service) computeEndOfUse(reader store.Reader, current *state) (time.Time, error) {
 	lastUse, err := s.findLastUse(reader, current)
-	if err != nil || lastUse.IsZero() {
+	end := current.getFetchDeadline()
+	if !lastUse.IsZero() {
+		end = getLatest(end, lastUse.Add(s.options.Duration))
+	}
+	if err != nil || end.IsZero() {
 		return time.Time{}, err
 	}
 	var closesAt time.Time
 	if s.options.GetClosingExpiry != nil {
 		closesAt, err = s.options.GetClosingExpiry(reader)
 	}
-	if end := lastUse.Add(s.options.Duration); closesAt.IsZero() || end.Before(closesAt) {
+	if closesAt.IsZero() || end.Before(closesAt) {
 		return end, err
 	}
 	return closesAt, err

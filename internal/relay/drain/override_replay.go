@@ -50,6 +50,7 @@ func (s *Service) skipDeliveredMail(tx *store.Tx, current *state, previous []tar
 		entry := &current.targets[index]
 		if skippedUID > 0 && entry.hasBacklog() && !slices.ContainsFunc(previous, func(earlier target) bool { return earlier.address == entry.address }) {
 			entry.backlogNext, entry.reliedAddresses = min(skippedUID, entry.backlogEnd-1)+1, reliedAddresses
+			entry.skippedUID, entry.fetchDeadline = entry.backlogNext-1, s.options.Clock.Now().Add(fetchReportDelay)
 			current.reliesUntil = s.options.Clock.Now().Add(relianceCheckPeriod)
 			if recentUIDs := (uidRange{max(fetchedUID, current.deliveredUID) + 1, entry.backlogNext - 1}); recentUIDs.first <= recentUIDs.last {
 				entry.recentUIDs, entry.recentHolder = recentUIDs, holder
@@ -58,6 +59,7 @@ func (s *Service) skipDeliveredMail(tx *store.Tx, current *state, previous []tar
 		// The user may have removed the holder because the app cannot reach it, which no other relay can see.
 		if entry.recentHolder != "" && !slices.Contains(current.listTargets(), entry.recentHolder) {
 			entry.missingChat, entry.isRetryRequested, entry.recentHolder = entry.missingChat.addRange(entry.recentUIDs), true, ""
+			entry.skippedUID = min(entry.skippedUID, entry.recentUIDs.first-1)
 		}
 	}
 	return nil
@@ -85,7 +87,7 @@ func (s *Service) replaySkippedMail(tx *store.Tx, current *state, lostAddresses 
 		case len(entry.reliedAddresses) == 0:
 		case slices.ContainsFunc(entry.reliedAddresses, isLost):
 			entry.backlogNext, entry.backlogEnd, entry.isReplay = current.deliveredUID+1, math.MaxUint32, true
-			entry.retryEndUID, entry.reliedAddresses, entry.recentHolder = 0, nil, ""
+			entry.retryEndUID, entry.reliedAddresses, entry.recentHolder, entry.skippedUID = 0, nil, "", 0
 			s.scheduleBacklog(tx, current)
 		case s.options.Clock.Now().Before(current.reliesUntil):
 			s.scheduleRetry(tx, current)
@@ -111,6 +113,9 @@ func (s *Service) runRelianceChecks(ctx context.Context) {
 		var check relianceCheck
 		select {
 		case check = <-s.relianceChecks:
+		case owner := <-s.fetchChecks:
+			_ = s.checkFetches(ctx, owner) // After an error, the retry requests the check again.
+			continue
 		case <-ctx.Done():
 			return
 		}
@@ -129,11 +134,16 @@ func (s *Service) runRelianceChecks(ctx context.Context) {
 	}
 }
 
+// probeMailbox asks about a delivery that does not exist. The cause of the answer shows whether the relay is down, or has no such mailbox.
 func (s *Service) probeMailbox(ctx context.Context, recipient address.Address) api.DeliveryAnswer {
-	if s.options.ProbeMailbox == nil {
-		return api.DeliveryAnswer{Status: api.DeliveryAbsent}
+	return s.queryMailbox(ctx, recipient, []api.DeliveryID{{1}})[0]
+}
+
+func (s *Service) queryMailbox(ctx context.Context, recipient address.Address, ids []api.DeliveryID) []api.DeliveryAnswer {
+	if s.options.QueryMailbox == nil {
+		return slices.Repeat([]api.DeliveryAnswer{{Status: api.DeliveryAbsent}}, len(ids))
 	}
-	return s.options.ProbeMailbox(ctx, recipient)
+	return s.options.QueryMailbox(ctx, recipient, ids)
 }
 
 // FindDeliveredUID returns the UID through which the mail of owner has reached another of the user's addresses, or 0.

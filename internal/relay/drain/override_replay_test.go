@@ -90,19 +90,6 @@ func TestLastDayOfSkippedMailIsForwardedWhenTheEarlierTargetIsRemoved(t *testing
 	})
 }
 
-// A relay that is blocked for the user alone answers every probe.
-func TestKnownIssueOlderMailAtABlockedTargetIsNotForwardedAgain(t *testing.T) {
-	runScriptedDrain(t, func(d *scriptedDrain) {
-		d.followList(firstTarget)
-		d.deliverChat("unfetched")
-		d.requireForwards(nil, "unfetched")
-		time.Sleep(2 * day)
-		d.followList(firstTarget, secondTarget)
-		d.followList(secondTarget)
-		knownissue.ExpectFailure(d.t, len(d.settleForwards(nil)) == 1, "the new target lacks mail that the app could not fetch from the earlier one")
-	})
-}
-
 func TestRepeatedMoveLinkKeepsTheTargetOfARelayList(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
 		d.followList(secondTarget)

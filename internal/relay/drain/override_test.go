@@ -128,18 +128,24 @@ func TestStoppedForwardRestoresTheStateOfTheAddress(t *testing.T) {
 }
 
 func TestAddedTargetOfAnOverrideGetsOnlyUnconfirmedMail(t *testing.T) {
-	runScriptedDrain(t, func(d *scriptedDrain) {
-		d.followList(firstTarget)
-		d.deliverChat("confirmed")
-		d.requireForwards(nil, "confirmed")
-		time.Sleep(2 * day)
-		d.deliverChat("pending")
-		d.followList(firstTarget, secondTarget)
-		d.requireForwards(nil, "pending", "pending")
-		d.followList(secondTarget)
-		time.Sleep(time.Hour)
-		d.requireForwards(nil)
-	})
+	for _, age := range []time.Duration{0, 2 * day} {
+		runScriptedDrain(t, func(d *scriptedDrain) {
+			d.followList(firstTarget)
+			d.deliverChat("confirmed")
+			d.requireForwards(nil, "confirmed")
+			d.fetchFrom(firstTarget)
+			time.Sleep(age)
+			d.deliverChat("pending")
+			d.followList(firstTarget, secondTarget)
+			d.requireForwards(nil, "pending", "pending")
+			if age == 0 { // Until the fetch is reported, the removal repeats the last day.
+				time.Sleep(9 * day)
+			}
+			d.followList(secondTarget)
+			time.Sleep(10 * day)
+			d.requireForwards(nil)
+		})
+	}
 }
 
 func TestReplacedTargetOfARelayListIsTrustedExceptForItsLastDay(t *testing.T) {
@@ -158,21 +164,26 @@ func TestReplacedTargetOfARelayListIsTrustedExceptForItsLastDay(t *testing.T) {
 }
 
 func TestSkippedMailIsForwardedIfTheEarlierTargetIsDead(t *testing.T) {
-	runScriptedDrain(t, func(d *scriptedDrain) {
-		d.followList(firstTarget)
-		d.deliverChat("confirmed")
-		d.requireForwards(nil, "confirmed")
-		time.Sleep(2 * day)
-		d.followList(firstTarget, secondTarget)
-		d.followList(secondTarget)
-		d.requireForwards(nil)
-		time.Sleep(5 * time.Minute) // The queue notices the outage.
-		d.runLocked(func() { d.deadDomain = firstTarget.Domain() })
-		d.requireForwards(nil, "confirmed")
-		time.Sleep(2 * day)
-		time.Sleep(time.Hour)
-		d.requireForwards(nil)
-	})
+	for _, test := range []struct {
+		age       time.Duration
+		isRemoved bool
+	}{{0, false}, {2 * day, false}, {2 * day, true}} { // A removal forwards recent mail at once.
+		runScriptedDrain(t, func(d *scriptedDrain) {
+			d.followList(firstTarget)
+			d.deliverChat("confirmed")
+			d.requireForwards(nil, "confirmed")
+			time.Sleep(test.age)
+			if d.followList(firstTarget, secondTarget); test.isRemoved {
+				d.followList(secondTarget)
+			}
+			d.requireForwards(nil)
+			time.Sleep(5 * time.Minute) // The queue notices the outage.
+			d.runLocked(func() { d.deadDomain = firstTarget.Domain() })
+			d.requireForwards(nil, "confirmed")
+			time.Sleep(10 * day)
+			d.requireForwards(nil)
+		})
+	}
 }
 
 func TestAddressThatIsAddedAgainRemembersItsDeliveredMail(t *testing.T) {

@@ -33,6 +33,8 @@ type queuedForward struct {
 	origin    queue.Origin
 	sequence  uint64
 	isSettled bool
+	// fetchedAt is when the app has fetched it from target, or zero.
+	fetchedAt time.Time
 }
 
 // scriptedDrain is the drain of a closing relay. It is also its queue, whose results the test supplies.
@@ -47,6 +49,7 @@ type scriptedDrain struct {
 	limitedTarget address.Address
 	laggingDomain string
 	deadDomain    string
+	stockDomain   string
 	probeCauses   map[address.Address]api.DeliveryCause
 	closesAt      time.Time
 	lostSequence  uint64
@@ -58,10 +61,7 @@ func runScriptedDrain(t *testing.T, test func(*scriptedDrain)) {
 		d.drains = drain.New(drain.Options{
 			Store: d.Store, Accounts: d.Accounts, Mailboxes: d.Mailboxes, Queue: d, Clock: d.Clock, Logger: slog.New(slog.DiscardHandler), Duration: 30 * day,
 			GetClosingDate: func(store.Reader) (time.Time, error) { return time.Now(), nil },
-			ProbeMailbox: func(_ context.Context, recipient address.Address) (answer api.DeliveryAnswer) {
-				d.runLocked(func() { answer.Cause = d.probeCauses[recipient] })
-				return answer
-			},
+			QueryMailbox:   d.answerQuery,
 			GetClosingExpiry: func(store.Reader) (closesAt time.Time, _ error) {
 				d.runLocked(func() { closesAt = d.closesAt })
 				return closesAt, nil

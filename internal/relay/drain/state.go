@@ -64,6 +64,7 @@ type state struct {
 	deliveredTo []address.Address
 	// reliesUntil is the time until which the reliedAddresses of the targets are checked.
 	reliesUntil time.Time
+	fetchCheckState
 	// stripsIDs is api.DrainRequest.StripsIDs.
 	stripsIDs bool
 	// revision orders the changes within one version. It is the wall clock's time of the last, in
@@ -90,6 +91,9 @@ type target struct {
 	// recentUIDs is the last unfetchedPeriod of that mail. It is forwarded if recentHolder, unless empty, stops being a target.
 	recentUIDs   uidRange
 	recentHolder address.Address
+	// skippedUID, unless 0, ends the skipped mail whose fetch is in doubt. By fetchDeadline, a relay reports a fetch that preceded the skip.
+	skippedUID    uint32
+	fetchDeadline time.Time
 	// The tracked forwards whose final result is outstanding.
 	pendingCount uint32
 	pendingBytes int64
@@ -312,6 +316,9 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 			entry.reliedAddresses, entry.recentHolder = decodeAddresses(row), address.Address(row.ReadString())
 			entry.recentUIDs = uidRange{uint32(row.ReadUint()), uint32(row.ReadUint())}
 		}
+		if result.isOverride {
+			result.decodeFetchCheck(row)
+		}
 	}
 	return result, row.Finish()
 }
@@ -368,6 +375,9 @@ func writeState(tx *store.Tx, current *state) error {
 	for _, entry := range current.targets {
 		encodeAddresses(row, entry.reliedAddresses)
 		row.PutString(entry.recentHolder.String()).PutUint(uint64(entry.recentUIDs.first)).PutUint(uint64(entry.recentUIDs.last))
+	}
+	if current.isOverride {
+		current.encodeFetchCheck(row)
 	}
 	tx.Set(buildKey(current.owner), row.Bytes())
 	return err
