@@ -21,8 +21,10 @@
 //
 // A device's relay verifies each new record once for all its copies, and says so with the flag
 // verified. A record relay accepts that flag only for the first record of a key, and verifies
-// such a record before it decides any answer from it: a forgery then counts as absent. It
-// verifies every other write at once, and a reader verifies every record.
+// such a record before it decides any answer from it: a forgery then counts as absent. It does
+// the same for a write whose if_sequence names a record of up to 1 KiB, as a holder's report names
+// its claim, and keeps that record, which counts after a forgery. It verifies the next write and
+// every other at once, and a reader verifies every record.
 //
 // A result has record after a read or a conflict, replaced_bytes after a write, and possibly
 // one of these errors:

@@ -212,7 +212,16 @@ func canReplace(operation api.RecordOperation, stored row) bool {
 // writeRecord takes the result of verifyBeforeTransaction as isVerified.
 func (s *Service) writeRecord(tx *store.Tx, authenticatingRelay string, operation api.RecordOperation, stored row, isVerified bool) (api.RecordResult, error) {
 	written, now := *operation.Write, s.options.ExpiryClock.Now()
-	if !isVerified && stored.Sequence != 0 { // The key has got a record since.
+	isExempt := authenticatingRelay == s.options.Domain
+	authenticatingRelay = address.GetRegisteredDomain(authenticatingRelay)
+	usageKey := buildUsageKey(authenticatingRelay)
+	usage, err := store.GetUint(tx, usageKey)
+	if err != nil {
+		return api.RecordResult{}, err
+	}
+	hasRoom := isExempt || s.checkGrowth(authenticatingRelay, int64(usage), operation) == nil
+	// The key may have got another record since. A fallback enlarges the row.
+	if !isVerified && stored.Sequence != 0 && (!canDeferVerification(operation, stored) || !hasRoom || operation.MustNotGrow) {
 		if refusal := s.verifyWrite(operation); refusal != nil {
 			return api.RecordResult{Error: refusal}, nil
 		}
@@ -223,40 +232,38 @@ func (s *Service) writeRecord(tx *store.Tx, authenticatingRelay string, operatio
 			return api.RecordResult{Record: valid.getRecord(), Error: api.Errorf(api.CodeConflict, "the stored sequence is %d", valid.Sequence)}, nil
 		}
 	}
-	isExempt := authenticatingRelay == s.options.Domain
-	authenticatingRelay = address.GetRegisteredDomain(authenticatingRelay)
-	usage, err := store.GetUint(tx, buildUsageKey(authenticatingRelay))
-	if err != nil {
-		return api.RecordResult{}, err
-	}
 	// A full quota still admits a change that does not make a record larger.
 	isLarger := stored.Sequence == 0 || len(written.Ciphertext) > len(stored.Ciphertext)
 	if isLarger && operation.MustNotGrow {
 		return api.RecordResult{Error: api.Errorf(api.CodeRateLimited, "your account or your IP address has added too many bytes of records today")}, nil
 	}
-	if refusal := s.checkGrowth(authenticatingRelay, int64(usage), operation); isLarger && !isExempt && refusal != nil {
-		return api.RecordResult{Error: refusal}, nil
+	if isLarger && !hasRoom {
+		return api.RecordResult{Error: s.checkGrowth(authenticatingRelay, int64(usage), operation)}, nil
 	}
 	if stored.Sequence == 0 {
 		s.timers.Add(tx, now.Add(timing.RecordLifetime), operation.Key[:])
 	}
-	saveRow(tx, operation.Key, row{Record: written, authenticatingRelay: authenticatingRelay, writtenAt: now, isUnverified: !isVerified})
+	saved, key := row{Record: written, authenticatingRelay: authenticatingRelay, writtenAt: now, isUnverified: !isVerified}, operation.Key
+	if !isVerified {
+		saved.fallback = stored.Record
+	}
+	saveRow(tx, key, saved)
 	tx.OnCommit(func() {
-		s.subscriptions.recordWrite(operation.Key)
-		s.notifyWaiters(operation.Key)
+		s.subscriptions.recordWrite(key)
+		s.notifyWaiters(key)
 	})
 	var result api.RecordResult
 	if stored.Sequence != 0 {
 		result.ReplacedBytes = countChargedBytes(stored.Record)
 	}
-	return result, errors.Join(refundRecord(tx, stored), tx.AddUint(buildUsageKey(authenticatingRelay), int64(countChargedBytes(written))))
+	return result, errors.Join(refundRecord(tx, stored), tx.AddUint(usageKey, saved.countUsedBytes()))
 }
 
 func refundRecord(tx *store.Tx, stored row) error {
 	if stored.Sequence == 0 {
 		return nil
 	}
-	return tx.AddUint(buildUsageKey(stored.authenticatingRelay), -int64(countChargedBytes(stored.Record)))
+	return tx.AddUint(buildUsageKey(stored.authenticatingRelay), -stored.countUsedBytes())
 }
 
 // expireRecord handles the one timer of a record.

@@ -13,7 +13,11 @@ import (
 
 // A record has several copies, and most are replaced or expire unread. So the authenticating relay verifies it once, and a
 // store takes the authenticating relay's word for the first record of a key, which displaces nothing. The store verifies
-// that record before it decides any answer, and a forgery then counts as absent.
+// that record before it decides any answer, and a forgery then counts as absent. A holder's report, which replaces its
+// claim, displaces nothing either: the row keeps the claim as its fallback, which counts if the report is a forgery.
+
+// maxFallbackBytes admits the ciphertext of a claim, and limits what a fallback adds to a row.
+const maxFallbackBytes = 1 << 10
 
 // verifiedGenerationSize bounds a verifiedSet to about 2 MiB.
 const verifiedGenerationSize = 16 << 10
@@ -56,18 +60,25 @@ func (s *Service) verifyWrites(operations []api.RecordOperation) {
 	}
 }
 
-// verifyBeforeTransaction returns false, and no refusal, for a write that needs no verification while its key has no record.
+// canDeferVerification reports whether a write that its authenticating relay has verified may be stored without
+// a verification. That of a device has the flag only if it expects no particular record.
+func canDeferVerification(operation api.RecordOperation, stored row) bool {
+	return stored.Sequence == 0 || operation.IfSequence != nil && *operation.IfSequence == stored.Sequence && operation.Write.Sequence > stored.Sequence &&
+		stored.fallback.Sequence == 0 && len(stored.Ciphertext) <= maxFallbackBytes
+}
+
+// verifyBeforeTransaction returns false, and no refusal, for a write that needs no verification while its key has its present record.
 func (s *Service) verifyBeforeTransaction(ctx context.Context, authenticatingRelay string, operation api.RecordOperation) (isVerified bool, refusal *api.Error) {
 	if operation.IsVerified && authenticatingRelay == s.options.Domain {
 		return true, nil
 	}
 	if operation.IsVerified {
-		var found bool
+		var stored row
 		err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
-			_, found, err = reader.Get(buildKey(operation.Key))
+			stored, err = loadRow(reader, operation.Key)
 			return err
 		})
-		if err == nil && !found {
+		if err == nil && canDeferVerification(operation, stored) {
 			return false, nil
 		}
 	}
@@ -75,10 +86,10 @@ func (s *Service) verifyBeforeTransaction(ctx context.Context, authenticatingRel
 	return refusal == nil, refusal
 }
 
-// dropForgery returns stored, or the zero row if its signature is wrong.
+// dropForgery returns stored. If its signature is wrong, the result has the fallback, or is the zero row if that is wrong too.
 func (s *Service) dropForgery(key record.Key, stored row) row {
-	if stored.isUnverified && s.Verify(key, stored.Record) != nil {
-		return row{}
+	for stored.isUnverified && s.Verify(key, stored.Record) != nil {
+		stored = row{Record: stored.fallback, isUnverified: stored.fallback.Sequence != 0}
 	}
 	return stored
 }

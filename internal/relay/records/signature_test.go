@@ -85,3 +85,34 @@ func TestFirstRecordThatOnlyItsAuthenticatingRelayHasVerifiedSurvivesARestart(t 
 	f.requireResult(f.buildWrite(recordRelay, 4, nil), api.CodeConflict, 5)
 	f.requireResult(api.RecordOperation{Relay: recordRelay, Key: f.signer.Key()}, "", 5)
 }
+
+func TestUnverifiedReplacementKeepsThePreviousRecord(t *testing.T) {
+	f := newFixture(t, relaytest.Options{})
+	// sendWrite returns the error code of a write with the flag verified, which expects the previous sequence.
+	sendWrite := func(sequence uint64, isForged bool) api.ErrorCode {
+		t.Helper()
+		operation := f.buildWrite(recordRelay, sequence, new(sequence-1))
+		if operation.IsVerified = true; isForged {
+			operation.Write.Signature[0] ^= 1
+		}
+		response, err := f.NewPeer(0, ownRelay).Call(t.Context(), recordRelay, peer.KindRecords, records.EncodeOperations([]api.RecordOperation{operation}))
+		require.NoError(t, err)
+		results, err := records.DecodeResults(response.Body)
+		require.NoError(t, err)
+		return cmp.Or(results[0].Error, &api.Error{}).Code
+	}
+	for index, test := range []struct {
+		isFirstForged, isSecondForged bool
+		expectedSequence              uint64
+	}{{false, false, 2}, {false, true, 1}, {true, false, 2}, {true, true, 0}} {
+		f.signer = record.NewSigner([32]byte{byte(index)})
+		require.Empty(t, sendWrite(1, test.isFirstForged))
+		require.Empty(t, sendWrite(2, test.isSecondForged), "the second write was verified at once")
+		require.Equal(t, api.CodeInvalidRequest, sendWrite(3, true), "a third write must not displace the first")
+		f.Restart(1)
+		f.requireResult(api.RecordOperation{Relay: recordRelay, Key: f.signer.Key()}, "", test.expectedSequence)
+		f.requireResult(f.buildWrite(recordRelay, 9, new(uint64(8))), api.CodeConflict, test.expectedSequence)
+		f.requireResult(f.buildWrite(recordRelay, test.expectedSequence+1, &test.expectedSequence), "", 0)
+		f.requireResult(api.RecordOperation{Relay: recordRelay, Key: f.signer.Key()}, "", test.expectedSequence+1)
+	}
+}

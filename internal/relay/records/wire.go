@@ -1,6 +1,7 @@
 package records
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -37,9 +38,17 @@ func selectFlag(isSet bool, flag uint64) uint64 {
 	return 0
 }
 
+// countEncodedBytes bounds what putRecord appends.
+func countEncodedBytes(value *record.Record) int {
+	if value == nil {
+		return 0
+	}
+	return len(value.Ciphertext) + len(value.Signature) + 3*binary.MaxVarintLen64
+}
+
 func putRecord(encoder *store.Encoder, value *record.Record) {
 	if value != nil {
-		encoder.Grow(len(value.Ciphertext) + 2*len(value.Signature)).PutUint(value.Sequence).PutBytes(value.Ciphertext).PutBytes(value.Signature)
+		encoder.Grow(countEncodedBytes(value)).PutUint(value.Sequence).PutBytes(value.Ciphertext).PutBytes(value.Signature)
 	}
 }
 
@@ -48,7 +57,12 @@ func readRecord(decoder *store.Decoder, flags uint64) *record.Record {
 	if flags&flagRecord == 0 {
 		return nil
 	}
-	return &record.Record{Sequence: decoder.ReadUint(), Ciphertext: decoder.ReadSharedBytes(), Signature: decoder.ReadSharedBytes()}
+	return new(decodeRecord(decoder))
+}
+
+// decodeRecord reverses putRecord.
+func decodeRecord(decoder *store.Decoder) record.Record {
+	return record.Record{Sequence: decoder.ReadUint(), Ciphertext: decoder.ReadSharedBytes(), Signature: decoder.ReadSharedBytes()}
 }
 
 // encodeOperations leaves out the relay, which is the receiver.
@@ -59,7 +73,7 @@ func encodeOperations(operations []api.RecordOperation) []byte {
 	}
 	byteCount := 0
 	for _, operation := range operations {
-		byteCount += estimateEncodedBytes(operation)
+		byteCount += len(operation.Key) + 3*binary.MaxVarintLen64 + countEncodedBytes(operation.Write)
 	}
 	encoder := store.NewEncoder(version).Grow(byteCount).PutUint(uint64(len(operations)))
 	for _, operation := range operations {
