@@ -34,6 +34,11 @@ const (
 	// A removal costs a flush. So while deletions go on, it waits until it frees one part in
 	// freedShareDivisor of all files.
 	freedShareDivisor = 4
+	// While there is room, a file is copied only after settleTime in which it has lost less than one
+	// part in declineDivisor of its live bytes. Otherwise most of the copy would soon be deleted.
+	settleTime, declineDivisor = 35 * time.Second, 16
+	// While there is room, one flush serves the removal of the files of up to maxArchivesPerFlush archives.
+	maxArchivesPerFlush = 16
 	// maxMovedBlobs bounds the memory of one collection.
 	maxMovedBlobs = 1 << 18
 	// smallFileDivisor defines the archives that a purge merges.
@@ -63,6 +68,31 @@ type collector struct {
 	countDelay time.Duration
 	// postponedBytes is what the last round could have freed, and did not.
 	postponedBytes int64
+	// declines has the latest decline of each file of the last count.
+	declines map[segment.FileID]decline
+}
+
+// decline is the first count of a file, or one at which it had lost one part in declineDivisor since the previous decline.
+type decline struct {
+	countedAt time.Time
+	liveBytes int64
+}
+
+func (c *collector) recordDeclines(files []fileUsage) {
+	previous := c.declines
+	c.declines = make(map[segment.FileID]decline, len(files))
+	for _, file := range files {
+		last, found := previous[file.id]
+		if !found || file.liveBytes < last.liveBytes-last.liveBytes/declineDivisor {
+			last = decline{c.countedAt, file.liveBytes}
+		}
+		c.declines[file.id] = last
+	}
+}
+
+// isSettling reports whether a copy of file should wait for further deletions.
+func (c *collector) isSettling(file fileUsage) bool {
+	return file.liveBytes > 0 && c.countedAt.Sub(c.declines[file.id].countedAt) < settleTime
 }
 
 // runCollector sleeps while nothing is written and no purge is due.
@@ -107,19 +137,26 @@ func (c *collector) collectSparseFiles() (err error) {
 	if files, c.blobCount, err = c.measureFiles(); err != nil {
 		return err
 	}
+	c.recordDeclines(files)
 	maxLivePercent, freedBytes := int64(defaultLivePercent), int64(0)
 	if availableBytes < 4*ReservedBytes {
 		maxLivePercent = scarceLivePercent
 	}
 	files = slices.DeleteFunc(files, func(file fileUsage) bool { return file.liveBytes*100 > file.size*maxLivePercent })
-	for _, file := range files {
-		freedBytes += file.size - file.liveBytes
-	}
 	if len(files) == 0 {
 		c.countDelay, c.postponedBytes = min(max(2*c.countDelay, collectInterval), maxCountDelay), 0
 		return nil
 	}
-	if c.countDelay = 0; availableBytes >= max(4*ReservedBytes, storeBytes) && freedBytes > c.postponedBytes+c.postponedBytes/16 && freedBytes < storeBytes/freedShareDivisor {
+	c.countDelay = 0
+	hasRoom := availableBytes >= max(4*ReservedBytes, storeBytes)
+	if hasRoom && slices.ContainsFunc(files, c.isSettling) {
+		files = slices.DeleteFunc(files, c.isSettling)
+		c.written.notify()
+	}
+	for _, file := range files {
+		freedBytes += file.size - file.liveBytes
+	}
+	if hasRoom && freedBytes > c.postponedBytes+c.postponedBytes/16 && freedBytes < storeBytes/freedShareDivisor {
 		c.postponedBytes = freedBytes
 		c.written.notify()
 		return nil
@@ -298,7 +335,7 @@ func (d *Disk) measureFiles() (files []fileUsage, blobCount int, err error) {
 	return files, blobCount, nil
 }
 
-func (d *Disk) evacuateFiles(files []fileUsage) error {
+func (d *Disk) evacuateFiles(files []fileUsage) (err error) {
 	blobsByFile := map[segment.FileID][]locatedBlob{}
 	for _, file := range files {
 		if file.liveBytes > 0 {
@@ -318,7 +355,16 @@ func (d *Disk) evacuateFiles(files []fileUsage) error {
 			return err
 		}
 	}
-	for len(files) > 0 {
+	var emptied []segment.FileID
+	defer func() { err = errors.Join(err, d.removeFiles(emptied)) }()
+	for groupCount := 0; len(files) > 0; groupCount++ {
+		if groupCount%maxArchivesPerFlush == 0 || d.measureAvailableBytes() < 4*ReservedBytes {
+			removed := emptied
+			emptied = nil
+			if err := d.removeFiles(removed); err != nil {
+				return err
+			}
+		}
 		// A copy that filled the disk would stop the deletions that make the next one smaller.
 		copySpace := d.measureCopySpace()
 		if files[0].liveBytes > copySpace {
@@ -338,14 +384,10 @@ func (d *Disk) evacuateFiles(files []fileUsage) error {
 		if err != nil {
 			return err
 		}
-		var emptied []segment.FileID
 		for _, file := range group {
 			if !pinned[file.id] {
 				emptied = append(emptied, file.id)
 			}
-		}
-		if err := d.removeFiles(emptied); err != nil {
-			return err
 		}
 	}
 	return nil

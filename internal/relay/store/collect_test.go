@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +35,30 @@ func TestSmallStoreFreesDeletedDataWithoutCopyingLaterData(t *testing.T) {
 				t.Errorf("the collector has copied blobs to %s", id)
 			}
 		}
+		require.NoError(t, s.Verify(t.Context()))
+	})
+}
+
+// A holder deletes the uploads of one file over minutes, as their destinations confirm them.
+func TestCollectorCopiesOnlyWhatOutlivesTheDeletionsInAFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const blobBytes, blobCount, keptCount, deletionTime = 32 << 10, 1000, 50, 5 * time.Minute
+		fileSystem := vfs.NewMem()
+		fileSystem.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
+		s := must(Open("store", Options{FS: fileSystem}))
+		defer func() { require.NoError(t, s.Close()) }()
+		var ids []BlobID
+		for range blobCount {
+			ids = append(ids, putBlob(t, s, make([]byte, blobBytes)))
+		}
+		initialCount := collectedByteCount.Get()
+		for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(blobCount)[keptCount:] {
+			require.NoError(t, s.Update(t.Context(), func(tx *Tx) error { return tx.ReleaseBlob(ids[index], 1) }))
+			time.Sleep(deletionTime / blobCount)
+		}
+		time.Sleep(maxCountDelay + settleTime + 3*collectInterval)
+		require.LessOrEqual(t, int(collectedByteCount.Get()-initialCount), 2*keptCount*blobBytes, "copied bytes")
+		require.LessOrEqual(t, int(s.Stats().DiskBytes), 2*keptCount*blobBytes+4<<20, "stored bytes, with the current segment")
 		require.NoError(t, s.Verify(t.Context()))
 	})
 }

@@ -53,11 +53,12 @@
 // # Deleted data
 //
 // A collector copies a file's live blobs to an archive, and removes the file. Within about 2
-// minutes of a deletion, it does so for files that are at most two thirds live, or 90% with
-// under 1 GiB free. Three nodes keep the last 256 MiB as their
-// log. Every 20 hours it does so for every file with anything deleted, including the Raft log
-// and Pebble's tables. On a nearly full disk, it copies only what leaves 16 MiB free, and held
-// updates are released down to 128 MiB.
+// minutes of the last deletions in a file, it does so if the file is at most two thirds live. It
+// waits while the file loses a sixteenth of its live bytes in 35 s, unless less is free than the
+// store takes. With under 1 GiB free, it copies files that are up to 90% live at once. Three nodes
+// keep the last 256 MiB as their log. Every 20 hours it does so for every file with anything
+// deleted, including the Raft log and Pebble's tables. On a nearly full disk, it copies only what
+// leaves 16 MiB free, and held updates are released down to 128 MiB.
 //
 // # Damage
 //
