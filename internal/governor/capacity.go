@@ -14,6 +14,9 @@ import (
 const (
 	// probeDuration spans several periods of a cgroup's CPU quota, and many time slices.
 	probeDuration = 500 * time.Millisecond
+	// A probe without minCores ends after shortProbeDuration, which is one period, if it has got more
+	// than ampleShare of its threads. No equal machine can then get 1.5 times as much.
+	shortProbeDuration, ampleShare = 100 * time.Millisecond, 2.0 / 3
 	// spinDuration is how long a goroutine of the probe delays other work.
 	spinDuration = 50 * time.Microsecond
 	// The runtime times one of waitSamplingPeriod waits for a processor.
@@ -97,20 +100,35 @@ func (Meter) MeasureCapacity(ctx context.Context, threadCount int, minCores floa
 
 	firstTimes, start := readMachineTimes(), time.Now()
 	firstCPUTime, _ := readCPUTime()
+	measureFor := func(duration time.Duration) float64 {
+		spinUntil(ctx, threadCount, start.Add(duration))
+		lastCPUTime, _ := readCPUTime()
+		// A kernel without CONFIG_PARAVIRT_TIME_ACCOUNTING counts stolen time as that of the process.
+		return min(float64(lastCPUTime-firstCPUTime)/float64(time.Since(start)), float64(threadCount)*(1-computeStolenShare(firstTimes, readMachineTimes())))
+	}
+	return runProbe(measureFor, threadCount, minCores), ctx.Err()
+}
+
+// runProbe calls measureFor, which continues the measurement until it has lasted duration.
+func runProbe(measureFor func(duration time.Duration) (cores float64), threadCount int, minCores float64) float64 {
+	if cores := measureFor(shortProbeDuration); minCores == 0 && cores > ampleShare*float64(threadCount) {
+		return cores
+	}
+	return measureFor(probeDuration)
+}
+
+// spinUntil keeps threadCount threads busy while no other goroutine is runnable.
+func spinUntil(ctx context.Context, threadCount int, deadline time.Time) {
 	var spinners sync.WaitGroup
 	for range threadCount {
 		spinners.Go(func() {
-			for ; ctx.Err() == nil && time.Since(start) < probeDuration; runtime.Gosched() {
+			for ; ctx.Err() == nil && time.Now().Before(deadline); runtime.Gosched() {
 				for spinStart := time.Now(); time.Since(spinStart) < spinDuration; { //nolint:revive // The loop only uses CPU time.
 				}
 			}
 		})
 	}
 	spinners.Wait()
-	lastCPUTime, _ := readCPUTime()
-	cores = float64(lastCPUTime-firstCPUTime) / float64(time.Since(start))
-	// A kernel without CONFIG_PARAVIRT_TIME_ACCOUNTING counts stolen time as that of the process.
-	return min(cores, float64(threadCount)*(1-computeStolenShare(firstTimes, readMachineTimes()))), ctx.Err()
 }
 
 // machineTimes are the seconds for which the machine's cores have run, and have waited for the hypervisor.
