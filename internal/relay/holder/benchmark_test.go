@@ -3,9 +3,14 @@
 package holder
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
 	"runtime"
 	"runtime/pprof"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,64 +18,116 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/testutil"
 )
 
-// BenchmarkRelease measures a large holder with its queue and store, from the end of the hold
-// to the transport, at the rate of a leader in the surge. In "outage", 30 domains are down for
-// the first minute. b.N is the number of uploads: run it with -benchtime 30000x.
+// BenchmarkRelease measures a large holder with its queue and store: from the request bodies to the end of
+// the hold, from there to the transport at the rate of a leader in the surge, and one listing of each upload.
+// In "outage", 30 domains are down for the first 20 seconds. b.N is the number of uploads: run it with -benchtime 6000x.
 func BenchmarkRelease(b *testing.B) {
-	const recipientCount, uploadsPerSecond, hold = 400, 330, 4 * time.Minute
+	const recipientCount, uploadsPerSecond, hold, outage = 400, 330, 4 * time.Minute, 20 * time.Second
 	for _, name := range []string{"healthy", "outage"} {
 		b.Run(name, func(b *testing.B) {
 			if b.N == 1 {
 				return
 			}
 			f := newFixture(b, b.TempDir(), store.Options{})
+			buildBody := f.prepareBodies(b.N, recipientCount)
 			dueAt := f.clock.Now().Add(hold)
-			var uploaders errgroup.Group
-			uploaders.SetLimit(64)
-			pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("phase", "upload")))
-			for number := range b.N {
-				uploaders.Go(func() error {
-					owner := formatOwner(number)
-					upload := f.buildUpload(number, recipientCount, dueAt.Sub(f.clock.Now())+time.Duration(number)*time.Second/uploadsPerSecond)
-					_, err := f.holder.Put(store.WithOwner(b.Context(), store.Owner("account:"+owner)), owner, upload)
-					return err
+			measurePhase(b, "upload", func() {
+				runForEachUpload(b, func(ctx context.Context, number int) error {
+					var upload api.Upload
+					if err := api.DecodeBody(buildBody(number), &upload); err != nil {
+						return err
+					}
+					upload.Hold = api.Duration(dueAt.Sub(f.clock.Now()) + time.Duration(number)*time.Second/uploadsPerSecond)
+					return encodeReply(f.holder.Put(ctx, formatOwner(number), upload))
 				})
-			}
-			require.NoError(f.t, uploaders.Wait())
-			f.clock.Jump(dueAt.Sub(f.clock.Now()))
+			})
 			if name == "outage" {
 				f.setDown(func(domain string) bool {
-					return strings.HasSuffix(domain, "7.test") && f.clock.Now().Sub(dueAt) < time.Minute
+					return strings.HasSuffix(domain, "7.test") && f.clock.Now().Sub(dueAt) < outage
 				})
 			}
-
-			var before, current runtime.MemStats
-			runtime.GC()
-			runtime.ReadMemStats(&before)
-			countsBefore, cpuBefore, peakHeap := counter.GetAll(), testutil.MeasureCPUTime(), uint64(0)
-			for ; f.holder.GetStats() != (Stats{}); time.Sleep(time.Second) {
-				runtime.ReadMemStats(&current)
-				peakHeap = max(peakHeap, current.HeapAlloc)
-			}
-			if count := f.countDeliveries(); count != b.N*recipientCount {
-				b.Fatalf("%d deliveries, expected %d", count, b.N*recipientCount)
-			}
-			uploadCount := float64(b.N)
+			countsBefore, peakHeap := counter.GetAll(), uint64(0)
+			measurePhase(b, "release", func() {
+				var current runtime.MemStats
+				for f.clock.Jump(dueAt.Sub(f.clock.Now())); f.holder.GetStats() != (Stats{}); time.Sleep(time.Second) {
+					runtime.ReadMemStats(&current)
+					peakHeap = max(peakHeap, current.HeapAlloc)
+				}
+			})
+			require.Equal(b, b.N*recipientCount, f.countDeliveries())
 			b.ReportMetric(0, "ns/op")
-			b.ReportMetric(float64((testutil.MeasureCPUTime()-cpuBefore).Microseconds())/uploadCount/recipientCount, "CPU-µs/delivery")
-			b.ReportMetric(float64(current.Mallocs-before.Mallocs)/uploadCount, "allocations/upload")
-			b.ReportMetric(float64(current.TotalAlloc-before.TotalAlloc)/uploadCount, "allocated_bytes/upload")
 			b.ReportMetric(float64(peakHeap>>20), "peak-MiB")
-			b.ReportMetric(f.clock.Now().Sub(dueAt).Seconds(), "seconds")
-			b.ReportMetric(float64(f.batchCount)/uploadCount, "batches/upload")
 			for _, name := range []string{"written_bytes", "pebble_reads", "pebble_scans", "transactions", "queue_rows", "release_rounds"} {
-				b.ReportMetric(float64(counter.GetAll()[name]-countsBefore[name])/uploadCount, name+"/upload")
+				b.ReportMetric(float64(counter.GetAll()[name]-countsBefore[name])/float64(b.N), name+"/upload")
 			}
+			measurePhase(b, "list", func() {
+				runForEachUpload(b, func(ctx context.Context, number int) error {
+					return encodeReply(f.holder.List(ctx, formatOwner(number), false))
+				})
+			})
 		})
 	}
+}
+
+// prepareBodies returns a function that builds the request body of each of uploadCount uploads with one copy.
+func (f *fixture) prepareBodies(uploadCount, recipientCount int) func(number int) []byte {
+	const templateCount = 64
+	templates, uploads := make([][]byte, templateCount), make([][]byte, uploadCount)
+	for number := range templates {
+		templates[number] = api.AppendGroup(nil, f.buildUpload(number, recipientCount, 0).Groups[0])
+	}
+	var groupIDs []byte
+	for index := range recipientCount {
+		groupIDs = binary.BigEndian.AppendUint64(groupIDs, uint64(index+1))
+	}
+	encodedIDs, err := json.Marshal(groupIDs)
+	require.NoError(f.t, err)
+	prefix := fmt.Appendf(nil, `{"group_ids":%s,`, encodedIDs)
+	for number := range uploads {
+		upload := f.buildUpload(number, 0, 0)
+		upload.Groups = nil
+		body, _, err := api.EncodeBody(upload)
+		require.NoError(f.t, err)
+		uploads[number] = bytes.TrimPrefix(body, []byte("{"))
+	}
+	return func(number int) []byte {
+		return slices.Concat(prefix, uploads[number], templates[number%templateCount])
+	}
+}
+
+func encodeReply(list api.UploadList, err error) error {
+	if err == nil {
+		_, err = json.Marshal(list)
+	}
+	return err
+}
+
+func runForEachUpload(b *testing.B, request func(ctx context.Context, number int) error) {
+	var requests errgroup.Group
+	requests.SetLimit(64)
+	for number := range b.N {
+		requests.Go(func() error {
+			return request(store.WithOwner(b.Context(), store.Owner("account:"+formatOwner(number))), number)
+		})
+	}
+	require.NoError(b, requests.Wait())
+}
+
+// measurePhase reports the CPU time and the allocations of the process during run.
+func measurePhase(b *testing.B, phase string, run func()) {
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	cpuBefore := testutil.MeasureCPUTime()
+	pprof.Do(b.Context(), pprof.Labels("phase", phase), func(context.Context) { run() })
+	b.ReportMetric(float64((testutil.MeasureCPUTime()-cpuBefore).Microseconds())/float64(b.N), phase+"-CPU-µs/upload")
+	runtime.ReadMemStats(&after)
+	b.ReportMetric(float64(after.Mallocs-before.Mallocs)/float64(b.N), phase+"-allocations/upload")
+	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/1000/float64(b.N), phase+"-kB/upload")
 }
