@@ -43,7 +43,7 @@ var (
 	droppedTableNames = map[string]string{
 		"admission": "Invitations SignUpCounts SignUpMode",
 		"drain":     "Bounces Format4UnconfirmedCount SliceRefusals",
-		"holder":    "Active AnnouncementChunks AnnouncementContents AnnouncementCounts Expiry Uploads",
+		"holder":    "Active AnnouncementChunks AnnouncementContents AnnouncementCounts Expiry Uploads Versions",
 		"imapd":     "StartUIDs",
 		"importer":  "Cursors Files Unfinished",
 		"mailbox":   "DeletedSlices Journal JournalBounds Relocations SourceUsage Sweep",

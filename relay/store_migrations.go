@@ -3,6 +3,7 @@ package relay
 import (
 	"example.org/vostok/internal/relay/drain"
 	"example.org/vostok/internal/relay/federation"
+	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/shutdown"
@@ -21,5 +22,6 @@ func listMigrations(_ string) []store.Migration {
 		{Format: 5, Name: "origin", Step: mailbox.MigrateOrigin},
 		uptime.NewMigration(),
 		{Format: 6, Name: "witness revisions", Step: migrateWitnessRevisions},
+		{Format: 6, Name: "upload versions", Step: holder.IndexVersions},
 	}, queue.ListMigrations()...)
 }

@@ -45,6 +45,38 @@ type Address string
 // section 3.2.3), so an Address is safe in a header, in an SMTP command and in
 // a comma-separated list.
 func Parse(text string) (Address, error) {
+	if isPlain(text) {
+		return Address(text), nil
+	}
+	return normalizeAddress(text)
+}
+
+// plainBytes has the characters that are valid and normalized in both parts of an address, apart from the dot.
+var plainBytes = func() (table [256]bool) {
+	for _, character := range "abcdefghijklmnopqrstuvwxyz0123456789-_" {
+		table[character] = true
+	}
+	return table
+}()
+
+// isPlain reports whether text is a short address of plainBytes and dots, which normalizeAddress would
+// return unchanged. Nearly all are, and a relay parses hundreds for each upload.
+func isPlain(text string) bool {
+	separatorCount, wordStart := 0, 0
+	for index := range len(text) {
+		if character := text[index]; plainBytes[character] {
+			continue
+		} else if index == wordStart || character != '.' && character != '@' {
+			return false
+		} else if character == '@' {
+			separatorCount++
+		}
+		wordStart = index + 1
+	}
+	return separatorCount == 1 && wordStart < len(text) && len(text) <= min(maxLocalLength, maxLabelLength)
+}
+
+func normalizeAddress(text string) (Address, error) {
 	trimmed := strings.TrimSpace(text)
 	if len(trimmed) > MaxLength {
 		return "", fmt.Errorf("invalid address: %d bytes, the limit is %d", len(trimmed), MaxLength)
@@ -148,14 +180,18 @@ func UpdateSender(domain string) Address {
 
 // Local returns the part before the @.
 func (a Address) Local() string {
-	local, _, _ := strings.Cut(string(a), "@")
-	return local
+	if index := strings.IndexByte(string(a), '@'); index >= 0 {
+		return string(a[:index])
+	}
+	return string(a)
 }
 
 // Domain returns the part after the @.
 func (a Address) Domain() string {
-	_, domain, _ := strings.Cut(string(a), "@")
-	return domain
+	if index := strings.IndexByte(string(a), '@'); index >= 0 {
+		return string(a[index+1:])
+	}
+	return ""
 }
 
 func (a Address) String() string { return string(a) }

@@ -8,11 +8,13 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/slicepool"
 )
 
 // PathUploads takes a PUT with an [Upload], and a GET. Both return an [UploadList].
@@ -258,10 +260,12 @@ func (u Upload) Validate() error {
 		}
 	}
 	for groupIndex, group := range u.Groups {
-		for index := 1; index < len(group.Recipients); index++ {
-			if group.Recipients[index].Address.Domain() < group.Recipients[index-1].Address.Domain() {
+		for index, previous := 0, ""; index < len(group.Recipients); index++ {
+			domain := group.Recipients[index].Address.Domain()
+			if domain < previous {
 				return fmt.Errorf("groups[%d].recipients[%d] is not sorted by domain", groupIndex, index)
 			}
+			previous = domain
 		}
 	}
 	if time.Duration(u.Hold) > MaxHold {
@@ -297,16 +301,35 @@ func ReadGroup(encoded []byte) (group Group, remaining []byte, err error) {
 	if recipientCount*minRecipientBytes > uint64(len(reader.remaining)) {
 		return Group{}, nil, errTruncatedBody
 	}
-	group.Recipients = make([]TaggedRecipient, recipientCount)
-	for index := range group.Recipients {
-		var tag [release.TagSize]byte
-		copy(tag[:], reader.readBytes(release.TagSize))
-		group.Recipients[index] = TaggedRecipient{
-			Tag: release.DecodeTag(tag[:]), Counter: uint32(reader.readNumber()),
-			Address: address.Address(reader.readField()), KeyPacket: reader.readField(),
-		}
+	group.Recipients = recipientPool.Get(int(recipientCount))[:recipientCount]
+	// The addresses share one string, so the first pass only counts their bytes.
+	addressBytes, fields := 0, reader
+	for range recipientCount {
+		_, _ = reader.readBytes(release.TagSize), reader.readNumber()
+		addressBytes += len(reader.readField())
+		reader.readField()
 	}
-	return group, reader.remaining, reader.err
+	if reader.err != nil {
+		return Group{}, nil, reader.err
+	}
+	var addresses strings.Builder
+	addresses.Grow(addressBytes)
+	for index := range group.Recipients {
+		tag, counter, start := release.DecodeTag(fields.readBytes(release.TagSize)), uint32(fields.readNumber()), addresses.Len()
+		addresses.Write(fields.readField())
+		group.Recipients[index] = TaggedRecipient{Tag: tag, Counter: counter, Address: address.Address(addresses.String()[start:]), KeyPacket: fields.readField()}
+	}
+	return group, reader.remaining, nil
+}
+
+var recipientPool slicepool.Pool[TaggedRecipient]
+
+// RecycleGroups lets later calls of [DecodeBody] reuse the memory of Groups, to which nothing may refer afterwards.
+func (u Upload) RecycleGroups() {
+	for _, group := range u.Groups {
+		clear(group.Recipients)
+		recipientPool.Put(group.Recipients)
+	}
 }
 
 // decodeGroups stops one step past the limits, which suffices for Validate.

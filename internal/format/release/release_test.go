@@ -94,3 +94,19 @@ func FuzzParseContent(f *testing.F) {
 		}
 	})
 }
+
+func TestSortTagsMatchesTheStandardSort(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, count := range []int{0, 63, 64, 400, 1024, 1025} {
+		for _, limit := range []uint64{1, 100, 1 << 33, 1 << 40, 1 << 63} {
+			tags := make([]Tag, count)
+			for index := range tags {
+				tags[index] = Tag(random.Uint64N(limit))
+			}
+			expected := slices.Sorted(slices.Values(tags))
+			if sortTags(tags); !slices.Equal(tags, expected) {
+				t.Errorf("%d tags below %d are not sorted", count, limit)
+			}
+		}
+	}
+}

@@ -74,8 +74,39 @@ type TagSet []Tag
 
 // NewTagSet returns the set of tags, and reorders the argument.
 func NewTagSet(tags []Tag) TagSet {
-	slices.Sort(tags)
+	sortTags(tags)
 	return slices.Compact(tags)
+}
+
+// sortTags first distributes tags by their leading bits. They are hash values, so that leaves about one in each bucket.
+func sortTags(tags []Tag) {
+	const bucketBits, minCount, maxCount = 9, 64, 1024
+	if len(tags) < minCount || len(tags) > maxCount {
+		slices.Sort(tags)
+		return
+	}
+	getBucket := func(tag Tag) int { return int(min(tag>>(8*TagSize-bucketBits), 1<<bucketBits-1)) }
+	var ends [1<<bucketBits + 1]uint16
+	var unsorted [maxCount]Tag
+	for index, tag := range tags {
+		unsorted[index] = tag
+		ends[getBucket(tag)+1]++
+	}
+	for bucket := range 1 << bucketBits {
+		ends[bucket+1] += ends[bucket]
+	}
+	for _, tag := range unsorted[:len(tags)] {
+		end := &ends[getBucket(tag)]
+		tags[*end] = tag
+		*end++
+	}
+	start := uint16(0)
+	for _, end := range ends[:1<<bucketBits] {
+		if end-start > 1 {
+			slices.Sort(tags[start:end])
+		}
+		start = end
+	}
 }
 
 // Contains reports whether tag is in the set.

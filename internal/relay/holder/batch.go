@@ -30,6 +30,7 @@ const (
 
 // Run releases the uploads until ctx is done.
 func (s *Service) Run(ctx context.Context) error {
+	defer s.commitPool.Close()
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workers.Go(func() { _ = s.expiry.Run(ctx) }) // It returns nil when ctx is done.
@@ -185,24 +186,22 @@ func (s *Service) exchange(ctx context.Context, tasks []*task,
 
 // loadTasks releases the entries that it returns no task for.
 func (s *Service) loadTasks(ctx context.Context, entries []*entry, room *roomReservation) (tasks []*task) {
-	now, destinations := s.clock.Now(), room.destinations
+	now, isOpen, hasLongOutage := s.clock.Now(), room.destinations.isOpen, room.destinations.hasLongOutage
 	incarnation := crc64.Checksum([]byte(s.options.GetIncarnation()), crc64.MakeTable(crc64.ECMA))
-	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
-		for recipientCount := 0; len(entries) > 0 && recipientCount < maxBatchRecipients; entries = entries[1:] {
-			t := &task{entry: entries[0], round: round{
-				memory: &entries[0].memory, timers: s.timers, isOpen: destinations.isOpen, hasLongOutage: destinations.hasLongOutage, incarnation: incarnation,
-			}}
-			room.takePulledRoom(t.entry)
-			if t.err = s.loadTask(reader, t, room, now); t.err != nil || t.upload == nil {
-				s.finishTask(ctx, t)
-				continue
-			}
-			tasks, recipientCount = append(tasks, t), recipientCount+t.upload.recipientCount
+	var buffer store.ReadBuffer
+	for recipientCount := 0; len(entries) > 0 && recipientCount < maxBatchRecipients; entries = entries[1:] {
+		t := &task{entry: entries[0], round: round{
+			memory: &entries[0].memory, timers: s.timers, isOpen: isOpen, hasLongOutage: hasLongOutage, incarnation: incarnation,
+		}}
+		room.takePulledRoom(t.entry)
+		if t.err = s.options.Store.ViewLocalWithBuffer(ctx, &buffer, func(reader store.Reader) error { return s.loadTask(reader, t, room, now) }); t.err != nil || t.upload == nil {
+			s.finishTask(ctx, t)
+			continue
 		}
-		return nil
-	})
+		tasks, recipientCount = append(tasks, t), recipientCount+t.upload.recipientCount
+	}
 	for _, remaining := range entries {
-		s.finishTask(ctx, &task{entry: remaining, next: wait{until: clock.Earliest(now, remaining.takenDueAt)}, err: err})
+		s.finishTask(ctx, &task{entry: remaining, next: wait{until: clock.Earliest(now, remaining.takenDueAt)}})
 	}
 	return tasks
 }
@@ -277,6 +276,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, room *roomReservation, 
 			t.applyNewerUpload(newer)
 		}
 		u.hasNewer = u.hasNewer || len(uploads) > 0
+		recycleUploads(uploads...)
 	}
 	if u.hasLegacyGroups() {
 		t.isDirty, t.hasSettled = true, true // The commit converts them, and the round follows at once.
@@ -335,7 +335,9 @@ func (s *Service) finishTask(ctx context.Context, t *task) {
 		}
 		t.next = wait{until: s.clock.Now().Add(s.timers.round)}
 	}
-	s.scheduler.release(t.entry, t.next)
+	if s.scheduler.release(t.entry, t.next); t.upload != nil {
+		recycleUploads(t.upload)
+	}
 }
 
 // computeWait returns what the upload waits for after this round.

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/pprof"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -40,9 +39,12 @@ func BenchmarkRelease(b *testing.B) {
 			measurePhase(b, "upload", func() {
 				runForEachUpload(b, func(ctx context.Context, number int) error {
 					var upload api.Upload
-					if err := api.DecodeBody(buildBody(number), &upload); err != nil {
+					body := buildBody(number)
+					defer blobPool.Put(body)
+					if err := api.DecodeBody(body, &upload); err != nil {
 						return err
 					}
+					defer upload.RecycleGroups()
 					upload.Hold = api.Duration(dueAt.Sub(f.clock.Now()) + time.Duration(number)*time.Second/uploadsPerSecond)
 					return encodeReply(f.holder.Put(ctx, formatOwner(number), upload))
 				})
@@ -97,7 +99,8 @@ func (f *fixture) prepareBodies(uploadCount, recipientCount int) func(number int
 		uploads[number] = bytes.TrimPrefix(body, []byte("{"))
 	}
 	return func(number int) []byte {
-		return slices.Concat(prefix, uploads[number], templates[number%templateCount])
+		groups := templates[number%templateCount]
+		return append(append(append(blobPool.Get(len(prefix)+len(uploads[number])+len(groups)), prefix...), uploads[number]...), groups...)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -13,8 +14,6 @@ import (
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
-	"example.org/vostok/internal/stack"
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -31,15 +30,18 @@ const (
 // one that fails affects no other and its owner is charged.
 func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 	destinations := s.newDestinationCache()
-	var commits errgroup.Group
-	commits.SetLimit(concurrentCommits)
+	var commits sync.WaitGroup
+	slots := make(chan struct{}, concurrentCommits)
 	startCommit := func(t *task) {
-		commits.Go(func() error {
-			if stack.Grow(); t.err == nil {
+		slots <- struct{}{}
+		commits.Add(1)
+		s.commitPool.Go(func() {
+			defer commits.Done()
+			if t.err == nil {
 				t.err = s.commitTask(ctx, t, t.excludeFullDomains(destinations.canQueue))
 			}
 			s.finishTask(ctx, t)
-			return nil
+			<-slots
 		})
 	}
 	var querying []*task
@@ -70,7 +72,7 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 			startCommit(t)
 		}
 	}
-	_ = commits.Wait()
+	commits.Wait()
 }
 
 func (s *Service) commitTask(ctx context.Context, t *task, canQueue isOpenFunc) error {

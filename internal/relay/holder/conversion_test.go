@@ -2,6 +2,7 @@ package holder
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"reflect"
 	"slices"
@@ -31,7 +32,8 @@ func (f *fixture) loadLegacyUpload() api.Group {
 		const destinations = "\x0b\x08r03.test"
 		tx.Set(id.buildKey(tableUploads), bytes.Replace(readFile("upload"), []byte("\x01"+destinations), append([]byte{byte(blob)}, destinations...), 1))
 		tx.Set(id.buildKey(tableActive), readFile("active"))
-		return err
+		_, migrationErr := IndexVersions(tx, nil)
+		return errors.Join(err, migrationErr)
 	}))
 	f.start()
 	held, _, err := api.ReadGroup(readFile("group"))

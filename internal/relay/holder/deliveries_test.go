@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"errors"
 	"os"
 	"reflect"
 	"testing"
@@ -91,7 +92,8 @@ func TestUploadWithoutIDsIsSentOnceAtTheEndOfItsHold(t *testing.T) {
 			}
 			tx.Set(id.buildKey(tableUploads), readFile("upload"))
 			tx.Set(id.buildKey(tableActive), readFile("active"))
-			return err
+			_, migrationErr := IndexVersions(tx, nil)
+			return errors.Join(err, migrationErr)
 		}))
 		time.Sleep(10 * time.Minute)
 		f.outageSum = 48 * time.Hour

@@ -3,12 +3,11 @@ package holder
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"iter"
 	"slices"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 )
@@ -23,6 +22,7 @@ type preparedGroup struct {
 	// encoded is nil if body has the bytes.
 	encoded []byte
 	body    store.Body
+	arrays  groupArrays
 }
 
 func (g group) listDomains() []string {
@@ -52,17 +52,21 @@ func (s *Service) prepareGroups(ctx context.Context, groups []api.Group) (prepar
 }
 
 // packGroup encodes the blob of a group.
-func packGroup(source api.Group) preparedGroup {
-	const typicalIndexBytes, typicalDestinationBytes = 10, 24
-	packed := preparedGroup{group: newGroup(0, source)}
-	message := envelope.Envelope{Data: source.Payload, Recipients: make([]address.Address, len(source.Recipients)), KeyPackets: make([][]byte, len(source.Recipients))}
-	message.DeliveryIDs = make([]api.DeliveryID, len(source.Recipients))
-	for index, entry := range source.Recipients {
-		message.Recipients[index], message.DeliveryIDs[index], message.KeyPackets[index] = entry.Address, entry.ID, entry.KeyPacket
+func packGroup(source api.Group) (packed preparedGroup) {
+	const maxHeaderBytes, typicalRecipientBytes, typicalDestinationBytes = 64, 24, 24
+	packed.group = newGroup(0, source, &packed.arrays)
+	sectionEnds, end, byteCount := make([]int, 0, 512), 0, maxHeaderBytes+len(source.Payload)+typicalDestinationBytes*len(packed.destinations)
+	for index := range packed.destinations {
+		end += len(packed.destinations[index].recipients)
+		sectionEnds = append(sectionEnds, end)
 	}
-	blob := queue.PackUpdate(message, 64+typicalIndexBytes*packed.recipientCount+typicalDestinationBytes*len(packed.destinations))
-	packed.indexOffset = len(blob.Bytes())
-	packed.encoded = packed.encodeIndex(blob.PutBytes(source.KeyID[:]).PutUint(uint64(source.SEIPDVersion))).Bytes()
+	for index := range source.Recipients {
+		byteCount += len(source.Recipients[index].Address) + len(source.Recipients[index].KeyPacket) + typicalRecipientBytes
+	}
+	blob := queue.AppendUpdate(blobPool.Get(byteCount), source, sectionEnds)
+	packed.indexOffset = len(blob)
+	blob = append(binary.AppendUvarint(blob, uint64(len(source.KeyID))), source.KeyID[:]...)
+	packed.encoded = packed.appendIndex(binary.AppendUvarint(blob, uint64(source.SEIPDVersion)))
 	packed.indexLength = len(packed.encoded) - packed.indexOffset
 	return packed
 }
@@ -122,11 +126,14 @@ func splitGroups(groups []api.Group) iter.Seq[api.Group] {
 	}
 }
 
+// discardGroups also ends the use of every group that addGroups has made of groups.
 func (s *Service) discardGroups(ctx context.Context, groups []preparedGroup) {
 	for _, entry := range groups {
 		if entry.encoded == nil {
 			s.options.Store.DiscardBody(ctx, entry.body)
 		}
+		blobPool.Put(entry.encoded)
+		entry.arrays.recycle()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"slices"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/schedule"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/stack"
 	"example.org/vostok/internal/timing"
 )
 
@@ -51,6 +53,7 @@ type Queue interface {
 	GetProgress(reader store.Reader, owner address.Address, ticket queue.Ticket) (queue.Progress, error)
 	GetOutcome(reader store.Reader, owner address.Address, ticket queue.Ticket) (queue.Progress, error)
 	GetDestination(domain string) queue.Destination
+	FindOutages(domains iter.Seq[string]) map[string]time.Time
 	Probe(domains ...string)
 	WatchAll(notify func(owner address.Address, ticket queue.Ticket))
 	RequestRoom(domain string, reservedBytes int64) queue.Destination
@@ -90,6 +93,7 @@ type Service struct {
 	scheduler *scheduler
 	// blobMemory bounds the blobs that are on their way to the queue.
 	blobMemory *semaphore.Weighted
+	commitPool stack.Pool
 }
 
 // New returns the holder in options.Store.
@@ -160,6 +164,7 @@ func (s *Service) PutWith(ctx context.Context, owner address.Address, request ap
 		return list, err
 	}
 	var uploads []*upload
+	defer func() { recycleUploads(uploads...) }()
 	isFirst := false
 	err = update(ctx, func(tx *store.Tx) (err error) {
 		if uploads, err = listUploads(tx, owner, 0, s.readIndexes(tx)); err != nil {

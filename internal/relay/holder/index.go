@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"strings"
 
 	"example.org/vostok/internal/format/release"
@@ -19,35 +20,51 @@ import (
 // indexedRecipientBytes precede the counter of a recipient.
 const indexedRecipientBytes = release.TagSize + 4
 
-// encodeIndex appends the domains and the recipients of a group that still has all of them.
-func (g group) encodeIndex(blob *store.Encoder) *store.Encoder {
-	recipients := make([]byte, 0, (indexedRecipientBytes+1)*g.recipientCount)
-	blob.PutString(strings.Join(g.listDomains(), " ")).PutUint(uint64(len(g.destinations)))
-	for _, target := range g.destinations {
-		blob.PutUint(uint64(len(target.recipients)))
-		for _, each := range target.recipients {
-			recipients = binary.AppendUvarint(binary.BigEndian.AppendUint32(release.AppendTag(recipients, each.tag), each.addressHash), uint64(each.counter))
+// appendIndex appends the domains and the recipients of a group that still has all of them.
+func (g group) appendIndex(blob []byte) []byte {
+	domainBytes, recipientBytes := len(g.destinations)-1, indexedRecipientBytes*g.recipientCount
+	for index := range g.destinations {
+		domainBytes += len(g.destinations[index].domain)
+	}
+	blob = binary.AppendUvarint(blob, uint64(max(domainBytes, 0)))
+	for index := range g.destinations {
+		if index > 0 {
+			blob = append(blob, ' ')
+		}
+		blob = append(blob, g.destinations[index].domain...)
+	}
+	blob = binary.AppendUvarint(blob, uint64(len(g.destinations)))
+	for index := range g.destinations {
+		blob = binary.AppendUvarint(blob, uint64(len(g.destinations[index].recipients)))
+		for _, each := range g.destinations[index].recipients {
+			recipientBytes += (bits.Len32(each.counter|1) + 6) / 7
 		}
 	}
-	return blob.PutBytes(recipients)
+	blob = binary.AppendUvarint(blob, uint64(recipientBytes))
+	for index := range g.destinations {
+		for _, each := range g.destinations[index].recipients {
+			blob = binary.AppendUvarint(binary.BigEndian.AppendUint32(release.AppendTag(blob, each.tag), each.addressHash), uint64(each.counter))
+		}
+	}
+	return blob
 }
 
 // decodeIndex sets the destinations of g to the recipients of encoded that are in held. They
 // share one string and one array.
-func (g *group) decodeIndex(encoded []byte, held queue.Selection) error {
+func (g *group) decodeIndex(encoded []byte, held queue.Selection, arrays *groupArrays) error {
 	fields := store.NewFieldDecoder(encoded)
 	_, _ = fields.ReadSharedBytes(), fields.ReadUint()
-	domains, counts := fields.ReadString(), make([]uint32, fields.ReadCount())
-	for index := range counts {
-		counts[index] = uint32(fields.ReadUint())
+	domains, counts := fields.ReadString(), make([]uint32, 0, 512)
+	for range fields.ReadCount() {
+		counts = append(counts, uint32(fields.ReadUint()))
 	}
 	packed := fields.ReadSharedBytes()
 	if err := fields.Finish(); err != nil {
 		return fmt.Errorf("decode the index of a group: %w", err)
 	}
 	heldCount := held.Count()
-	recipients, position := make([]recipient, 0, heldCount), uint32(0)
-	g.destinations = make([]destination, 0, min(len(counts), heldCount))
+	recipients, position := arrays.allocateRecipients(heldCount), uint32(0)
+	g.destinations = arrays.allocateDestinations(min(len(counts), heldCount))
 	for _, count := range counts {
 		for end := position + count; position < end; position++ {
 			counter, width := binary.Uvarint(packed[min(indexedRecipientBytes, len(packed)):])
@@ -97,12 +114,12 @@ func (g group) encodeState(row *store.Encoder) {
 }
 
 // decodeGroup reads what encodeState has written.
-func decodeGroup(row *store.Decoder, readIndex indexReader) (group, error) {
+func decodeGroup(row *store.Decoder, readIndex indexReader, arrays *groupArrays) (group, error) {
 	g := group{blob: store.BlobID(row.ReadUint()), recipientCount: int(row.ReadUint()), indexOffset: int(row.ReadUint()), indexLength: int(row.ReadUint())}
 	held := row.ReadSharedBytes()
 	index, err := readIndex(g)
 	if index != nil {
-		err = g.decodeIndex(index, held)
+		err = g.decodeIndex(index, held, arrays)
 	}
 	remaining := g.destinations
 	for length := row.ReadUint(); length > 0; length = row.ReadUint() {

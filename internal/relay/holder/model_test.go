@@ -84,7 +84,7 @@ func newModelUpload(t *testing.T, version uint32, nonce uint64, holdEnd time.Tim
 	for index := range modelRecipientCount {
 		stored.Recipients = append(stored.Recipients, api.TaggedRecipient{Address: address.Address(fmt.Sprintf("user@d%d.test", index)), Tag: release.Tag(index + 1)})
 	}
-	u.groups = []group{newGroup(1, stored)}
+	u.groups = []group{newGroup(1, stored, &u.arrays)}
 	return u
 }
 

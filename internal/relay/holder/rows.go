@@ -24,6 +24,8 @@ const (
 	// a starting relay reads.
 	tableActive
 	tableExpiry
+	// tableVersions has, by owner, the versions in tableUploads.
+	tableVersions
 )
 
 const (
@@ -93,21 +95,28 @@ func (s *Service) readIndexes(reader store.Reader) indexReader {
 
 // listUploads returns the uploads of owner from firstVersion on, in ascending order.
 func listUploads(reader store.Reader, owner address.Address, firstVersion uint32, readIndex indexReader) (uploads []*upload, err error) {
-	prefix := buildOwnerKey(tableUploads, owner)
-	err = reader.Scan(prefix.AppendUint32(firstVersion), prefix.End(), func(key, value []byte) (bool, error) {
-		id, err := parseKey(key)
+	versions, err := loadVersions(reader, owner)
+	if err != nil {
+		return nil, err
+	}
+	firstIndex, _ := slices.BinarySearch(versions, firstVersion)
+	for _, version := range versions[firstIndex:] {
+		id := identifier{owner, version}
+		row, _, err := reader.Get(id.buildKey(tableUploads)) // A missing row fails to decode.
 		if err != nil {
-			return false, err
+			return nil, err
 		}
-		decoded, err := decodeUpload(id, value, readIndex)
+		decoded, err := decodeUpload(id, row, readIndex)
+		if err != nil {
+			return nil, err
+		}
 		uploads = append(uploads, decoded)
-		return true, err
-	})
-	return uploads, err
+	}
+	return uploads, nil
 }
 
 // saveUpload also releases the blobs of the groups without recipients. It returns the row, and
-// writes it unless it equals stored.
+// writes it unless it equals stored, which must be nil for a new upload.
 func (s *Service) saveUpload(tx *store.Tx, u *upload, stored []byte) (row []byte, err error) {
 	if err := s.convertGroups(tx, u); err != nil {
 		return nil, err
@@ -121,6 +130,9 @@ func (s *Service) saveUpload(tx *store.Tx, u *upload, stored []byte) (row []byte
 	if row = encodeUpload(u); !bytes.Equal(row, stored) {
 		tx.Set(u.buildKey(tableUploads), row)
 	}
+	if stored == nil {
+		err = errors.Join(err, indexVersion(tx, u.identifier, true))
+	}
 	return row, err
 }
 
@@ -130,7 +142,7 @@ func deleteUpload(tx *store.Tx, u *upload) (err error) {
 	}
 	tx.Delete(u.buildKey(tableUploads))
 	tx.Delete(u.buildKey(tableActive))
-	return err
+	return errors.Join(err, indexVersion(tx, u.identifier, false))
 }
 
 func readTicket(row *store.Decoder) queue.Ticket {
@@ -219,7 +231,7 @@ func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, 
 	u.lacksIDs = version < rowVersion || row.ReadBool()
 	u.isOnWallClock = version < rowVersion || row.ReadBool()
 	for range row.ReadCount() {
-		entry, err := decodeGroup(row, readIndex)
+		entry, err := decodeGroup(row, readIndex, &u.arrays)
 		if err != nil {
 			return nil, err
 		}

@@ -20,6 +20,7 @@ func (s *Service) List(ctx context.Context, owner address.Address, includesGroup
 		uploads, err := listUploads(reader, owner, 0, s.readIndexes(reader))
 		if err == nil {
 			list, err = s.describeUploads(reader, uploads, includesGroups)
+			recycleUploads(uploads...)
 		}
 		return err
 	})
@@ -71,15 +72,15 @@ func (s *Service) describeUpload(reader store.Reader, u *upload, now time.Time) 
 		// The status is ahead of the last round.
 		if u.applyProgress(ticket, progress, s.timers, now); progress == nil {
 			knowsAllAttempts = false
+		} else if len(u.attempts) == 1 && !progress.MayBeBehind {
+			status.Receipts = progress.Positions
 		} else {
 			mergeReceipts(status.Receipts, progress)
 		}
 	}
 	maps.DeleteFunc(status.Receipts, func(_ string, position api.Position) bool { return !knowsAllAttempts || position.Epoch == 0 })
-	for target := range u.iterateDestinations {
-		if state := s.options.Queue.GetDestination(target.domain); !state.DownSince.IsZero() && !state.MayBeBusy {
-			status.Down[target.domain] = api.Duration(wallTime.Sub(state.DownSince))
-		}
+	for domain, downSince := range s.options.Queue.FindOutages(u.iterateDomains) {
+		status.Down[domain] = api.Duration(wallTime.Sub(downSince))
 	}
 	for _, tag := range slices.Sorted(maps.Keys(u.exceptions)) {
 		status.Exceptions = append(status.Exceptions, u.exceptions[tag])

@@ -63,7 +63,9 @@ type upload struct {
 	// hasNewer means that this relay has had an upload of a newer version.
 	hasNewer bool
 
-	groups         []group
+	groups []group
+	// arrays has the memory of the groups that were decoded with the upload.
+	arrays         groupArrays
 	recipientCount int
 	delivered      release.TagSet
 	// adopted has the delivered tags that no attempt of this upload accounts for.
@@ -121,24 +123,31 @@ func hashAddress(mailbox address.Address) uint32 {
 }
 
 // newGroup indexes stored, whose recipients are sorted by domain.
-func newGroup(blob store.BlobID, stored api.Group) group {
-	indexed := group{blob: blob, recipientCount: len(stored.Recipients)}
-	recipients := make([]recipient, len(stored.Recipients))
-	starts := make([]int, 0, 256)
-	for index, previous := 0, ""; index < len(recipients); index++ {
+func newGroup(blob store.BlobID, stored api.Group, arrays *groupArrays) group {
+	recipients, starts := arrays.allocateRecipients(len(stored.Recipients)), make([]int, 0, 512)
+	for index, previous := 0, ""; index < len(stored.Recipients); index++ {
 		entry := &stored.Recipients[index]
-		recipients[index] = recipient{entry.Tag, entry.Counter, uint32(index), hashAddress(entry.Address)}
+		recipients = append(recipients, recipient{entry.Tag, entry.Counter, uint32(index), hashAddress(entry.Address)})
 		if domain := entry.Address.Domain(); index == 0 || domain != previous {
 			starts, previous = append(starts, index), domain
 		}
 	}
-	indexed.destinations = slices.Grow(indexed.destinations, len(starts))
+	indexed := group{blob: blob, recipientCount: len(recipients), destinations: arrays.allocateDestinations(len(starts))}
 	starts = append(starts, len(recipients))
 	for index, start := range starts[:len(starts)-1] {
 		end := starts[index+1]
 		indexed.destinations = append(indexed.destinations, destination{domain: stored.Recipients[start].Address.Domain(), recipients: recipients[start:end:end]})
 	}
 	return indexed
+}
+
+// iterateDomains yields the domain of each destination.
+func (u *upload) iterateDomains(yield func(string) bool) {
+	for target := range u.iterateDestinations {
+		if !yield(target.domain) {
+			return
+		}
+	}
 }
 
 // iterateDestinations yields the destinations of all groups.

@@ -92,7 +92,7 @@ func TestEveryFailedRecipientHasAnException(t *testing.T) {
 		stored.Recipients = append(stored.Recipients, api.TaggedRecipient{Address: mailbox, Tag: release.Tag(index + 1)})
 		results[mailbox] = envelope.NewResult(450, "no such mailbox")
 	}
-	u.groups = []group{newGroup(1, stored)}
+	u.groups = []group{newGroup(1, stored, &u.arrays)}
 	for range 2 {
 		for target := range u.iterateDestinations {
 			target.ticket = ticket

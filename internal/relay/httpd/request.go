@@ -41,7 +41,7 @@ func parseVersion(request *http.Request, parameter string) (uint32, error) {
 // decodeBody reads a body of at most limit bytes. An empty body is the
 // zero value.
 func decodeBody[Body any](request *http.Request, limit int64) (body Body, err error) {
-	data, err := readBody(request, limit)
+	data, err := readBody(request, limit, func(capacity int) []byte { return make([]byte, 0, capacity) })
 	if err != nil {
 		return body, err
 	}
@@ -91,20 +91,20 @@ func reserveCopies(ctx context.Context, byteCount int64) (_ *budget.Reservation,
 type requestMemoryKey struct{}
 
 // readBody charges the body to the request's owner until the route has returned.
-func readBody(request *http.Request, limit int64) (data []byte, err error) {
+func readBody(request *http.Request, limit int64, allocate func(capacity int) []byte) (data []byte, err error) {
 	ctx, size := request.Context(), request.ContentLength
 	if size == 0 {
 		return nil, nil
 	} else if size < 0 {
 		size = limit
 	}
-	var buffer bytes.Buffer
+	buffer := &bytes.Buffer{}
 	if size <= limit {
 		reservation, err := reserveCopies(ctx, size)
 		if err != nil {
 			return nil, err
 		}
-		buffer.Grow(int(max(request.ContentLength, 0)) + bytes.MinRead)
+		buffer = bytes.NewBuffer(allocate(int(max(request.ContentLength, 0)) + bytes.MinRead))
 		_, err = buffer.ReadFrom(io.LimitReader(reservation.Reader(request.Body, func() { interruptBody(request) }), limit+1))
 		if errors.Is(err, budget.ErrStalled) {
 			return nil, NewBusyRefusal("the request body is too slow for the relay's load; try again later")

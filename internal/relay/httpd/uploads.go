@@ -11,6 +11,7 @@ import (
 	"example.org/vostok/internal/relay/holder"
 	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/relay/store"
+	"example.org/vostok/internal/slicepool"
 )
 
 // UploadAPI serves api.PathUploads.
@@ -31,7 +32,7 @@ func (h UploadAPI) ListRoutes() []Route {
 
 func (h UploadAPI) putUpload(request *http.Request, owner address.Address) (any, error) {
 	var stored api.Upload
-	list, err := serveLargeBody(request, h.Gate, func(upload api.Upload) (any, error) {
+	list, err := serveUpload(request, h.Gate, func(upload api.Upload) (any, error) {
 		if err := h.Gate.AdmitRecipients(request.Context(), owner, upload.CountRecipients()); err != nil {
 			return nil, err
 		}
@@ -82,21 +83,25 @@ func (h UploadAPI) listUploads(request *http.Request, owner address.Address) (an
 	return h.Holder.List(ctx, owner, includesGroups)
 }
 
-// serveLargeBody reads a request that can carry recipients. It decodes it and calls
-// commit once gate has admitted it.
-func serveLargeBody[Body any](request *http.Request, gate *admission.Gate, commit func(Body) (any, error)) (any, error) {
-	data, err := readBody(request, api.MaxBodySize)
+var uploadBodyPool slicepool.Pool[byte]
+
+// serveUpload reads an upload. It decodes it and calls commit once gate has admitted it. The
+// Groups of the upload are valid only during that call.
+func serveUpload(request *http.Request, gate *admission.Gate, commit func(api.Upload) (any, error)) (any, error) {
+	data, err := readBody(request, api.MaxBodySize, uploadBodyPool.Get)
 	if err != nil {
 		return nil, err
 	}
+	defer uploadBodyPool.Put(data)
 	release, err := gate.AdmitUpload(request.Context())
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	body, err := parseBodyInTurn[Body](request.Context(), data)
+	upload, err := parseBodyInTurn[api.Upload](request.Context(), data)
 	if err != nil {
 		return nil, err
 	}
-	return commit(body)
+	defer upload.RecycleGroups()
+	return commit(upload)
 }

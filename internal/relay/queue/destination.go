@@ -3,7 +3,9 @@ package queue
 import (
 	"cmp"
 	"container/list"
+	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/vostok/internal/api"
@@ -202,6 +204,7 @@ func (q *Queue) isIdle(d *destination) bool {
 func (q *Queue) ensureDestination(domain string) *destination {
 	d := q.destinations[domain]
 	if d == nil {
+		domain = strings.Clone(domain) // It may be a part of a large string.
 		d = &destination{domain: domain, heapIndex: -1, pingAt: computePingTime(q.options.ExpiryClock.Now())}
 		for kind := range StreamCount {
 			d.streams[kind].destination, d.streams[kind].kind = d, kind
@@ -227,6 +230,19 @@ func (q *Queue) GetDestination(domain string) Destination {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return q.describeDestination(domain, now)
+}
+
+// FindOutages returns the DownSince of those of domains that are down, and not merely busy.
+func (q *Queue) FindOutages(domains iter.Seq[string]) map[string]time.Time {
+	now, outages := q.options.ExpiryClock.Now(), map[string]time.Time{}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for domain := range domains {
+		if d := q.destinations[domain]; d != nil && !d.downSince.IsZero() && !q.describeDestination(domain, now).MayBeBusy {
+			outages[domain] = d.downSince
+		}
+	}
+	return outages
 }
 
 // describeDestination requires q.mutex.

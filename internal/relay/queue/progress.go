@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -243,16 +244,15 @@ func loadTrackedMessage(reader store.Reader, key store.Key) (_ *trackedMessage, 
 
 // GetProgress returns the state of a tracked message of owner, or ErrUnknownTicket.
 func (q *Queue) GetProgress(reader store.Reader, owner address.Address, ticket Ticket) (Progress, error) {
-	return q.readProgress(reader, owner, ticket, map[string]api.Position{})
+	return q.readProgress(reader, owner, ticket, true)
 }
 
 // GetOutcome is GetProgress without the Positions, which are most of its cost.
 func (q *Queue) GetOutcome(reader store.Reader, owner address.Address, ticket Ticket) (Progress, error) {
-	return q.readProgress(reader, owner, ticket, nil)
+	return q.readProgress(reader, owner, ticket, false)
 }
 
-// readProgress fills and returns positions, unless that is nil.
-func (q *Queue) readProgress(reader store.Reader, owner address.Address, ticket Ticket, positions map[string]api.Position) (progress Progress, err error) {
+func (q *Queue) readProgress(reader store.Reader, owner address.Address, ticket Ticket, needsPositions bool) (progress Progress, err error) {
 	message, err := loadTrackedMessage(reader, buildReceiptKey(owner, ticket.Sequence))
 	if err != nil {
 		return progress, err
@@ -265,12 +265,13 @@ func (q *Queue) readProgress(reader store.Reader, owner address.Address, ticket 
 	}
 	skipped, resending := message.listExceptions(&progress)
 	progress.MayBeBehind = ticket.Epoch != q.epoch
-	if progress.Positions = positions; positions != nil {
+	if needsPositions {
 		position := q.options.Store.GetPosition()
 		if ticket.Epoch != q.epoch || position.Epoch != q.storeEpoch {
 			position = api.Position{} // Damage may have removed what an earlier epoch has stored in the relay's own mailboxes.
 		}
-		positions[q.options.Domain] = position
+		progress.Positions = make(map[string]api.Position, bytes.Count(message.domains, []byte{' '})+1)
+		progress.Positions[q.options.Domain] = position
 	}
 	// unseen has the domains whose cursor in memory has passed exceptions that reader lacks.
 	unseen := map[string]uint64{}
@@ -288,14 +289,16 @@ func (q *Queue) readProgress(reader store.Reader, owner address.Address, ticket 
 				(s.previousSettleVersion > readerVersion || lastSequence > s.settledCursor) {
 				unseen[domain] = lastSequence
 			}
-			position = s.confirmations.findPosition(ticket.Sequence, message.getLastSequence(domain, lastSequence))
+			if needsPositions {
+				position = s.confirmations.findPosition(ticket.Sequence, message.getLastSequence(domain, lastSequence))
+			}
 		}
 		if isSkipped {
 			progress.Skipped = append(progress.Skipped, domain)
 		} else if isPending {
 			progress.Pending = append(progress.Pending, domain)
-		} else if positions != nil {
-			positions[domain] = position
+		} else if needsPositions {
+			progress.Positions[domain] = position
 		}
 	})
 	q.mutex.Unlock()

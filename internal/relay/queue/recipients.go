@@ -2,6 +2,7 @@ package queue
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -23,17 +24,28 @@ func PackRecipients(buffer []byte, message envelope.Envelope, indexes []int) []b
 		if indexes != nil {
 			index = indexes[index]
 		}
-		if id := message.GetDeliveryID(index); !id.IsZero() {
-			buffer = append(append(buffer, idMarker), id[:]...)
-		}
-		local := message.Recipients[index].Local()
-		buffer = append(binary.AppendUvarint(buffer, uint64(len(local))), local...)
-		if message.IsSliced() {
-			buffer = append(binary.AppendUvarint(buffer, uint64(len(message.KeyPackets[index]))), message.KeyPackets[index]...)
+		if buffer = appendRecipient(buffer, message.GetDeliveryID(index), message.Recipients[index].Local()); message.IsSliced() {
+			buffer = appendField(buffer, message.KeyPackets[index])
 		}
 	}
 	return buffer
 }
+
+// appendRecipient appends an element of PackedRecipients up to its key packet.
+func appendRecipient(buffer []byte, id api.DeliveryID, local string) []byte {
+	if !id.IsZero() {
+		buffer = append(append(buffer, idMarker), id[:]...)
+	}
+	return appendField(buffer, local)
+}
+
+// appendField reverses cutField.
+func appendField[Field ~string | ~[]byte](buffer []byte, field Field) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+}
+
+// countFieldBytes returns what appendField appends for a field of length.
+func countFieldBytes(length int) int { return (bits.Len(uint(length)|1)+6)/7 + length }
 
 // PackedRecipient is an element of PackedRecipients, to which its slices refer.
 type PackedRecipient struct {

@@ -1,9 +1,11 @@
 package queue
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
 
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
 )
@@ -34,40 +36,34 @@ func (s Selection) Count() (count int) {
 type StoredUpdate struct {
 	Blob store.BlobID
 	// Contents are those of Blob, and must not be modified. They start with the result of
-	// PackUpdate.
+	// AppendUpdate.
 	Contents []byte
 	// Selected has the indexes of the recipients to send to.
 	Selected Selection
 }
 
-// PackUpdate encodes the Data, Recipients, DeliveryIDs and KeyPackets of message, with room for spareBytes
-// more. The recipients must be sorted by domain, and at most MaxMessageRecipients.
-func PackUpdate(message envelope.Envelope, spareBytes int) *store.Encoder {
-	// The sections end where the domain changes.
-	ends, indexes := make([]int, 0, len(message.Recipients)), make([]int, len(message.Recipients))
-	previousDomain, maxCount := "", 0
-	for index, recipient := range message.Recipients {
-		if domain := recipient.Domain(); index == 0 || domain != previousDomain {
-			ends, previousDomain = append(ends, index), domain
-		}
-		ends[len(ends)-1]++
-		indexes[index] = index
-	}
+// AppendUpdate appends the payload of group and its recipients, who must be sorted by domain, and at most
+// MaxMessageRecipients. sectionEnds has the index after the last recipient of each domain.
+func AppendUpdate(contents []byte, group api.Group, sectionEnds []int) []byte {
+	contents = binary.AppendUvarint(appendField(append(contents, rowVersion), group.Payload), uint64(len(sectionEnds)))
 	start := 0
-	for _, end := range ends {
-		maxCount, start = max(maxCount, end-start), end
-	}
-	byteCount := message.CountBytes()
-	row := store.NewEncoder(rowVersion).Grow(byteCount + 8*len(ends) + 3*len(message.Recipients) + spareBytes).
-		PutBytes(message.Data).PutUint(uint64(len(ends)))
-	packed := make([]byte, 0, byteCount/max(len(message.Recipients), 1)*maxCount)
-	start = 0
-	for _, end := range ends {
-		packed = PackRecipients(packed[:0], message, indexes[start:end])
-		row.PutString(message.Recipients[start].Domain()).PutUint(uint64(end - start)).PutBytes(packed)
+	for _, end := range sectionEnds {
+		recipients, packedBytes := group.Recipients[start:end], 0
+		domain := recipients[0].Address.Domain()
+		for index := range recipients {
+			each := &recipients[index]
+			if packedBytes += countFieldBytes(len(each.Address)-len(domain)-1) + countFieldBytes(len(each.KeyPacket)); !each.ID.IsZero() {
+				packedBytes += 1 + api.DeliveryIDSize
+			}
+		}
+		contents = binary.AppendUvarint(binary.AppendUvarint(appendField(contents, domain), uint64(len(recipients))), uint64(packedBytes))
+		for index := range recipients {
+			each := &recipients[index]
+			contents = appendField(appendRecipient(contents, each.ID, string(each.Address[:len(each.Address)-len(domain)-1])), each.KeyPacket)
+		}
 		start = end
 	}
-	return row
+	return contents
 }
 
 // Unpack returns the Data of the update, and the selected Recipients with their DeliveryIDs and KeyPackets.

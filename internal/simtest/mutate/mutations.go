@@ -95,10 +95,11 @@ var mutations = []mutation{
 		{"relay/store/lineage.go", "if hasAbandoned || hasLostBlobs {", "if MUTANT && last.Epoch != 0 { lineage[0].Epoch = last.Epoch } else OLD"},
 	}},
 	{"holder-reports-later-epoch", "reach", "mutation-update-rollback", []edit{
-		{"relay/holder/status.go", "mergeReceipts(status.Receipts, progress)", `OLD
+		{"relay/holder/status.go", "maps.DeleteFunc(status.Receipts,", `
 			for domain := range status.Receipts {
 				if MUTANT { status.Receipts[domain] = api.Position{Epoch: s.options.Queue.(*queue.Queue).GetDomain(domain).Lineage.GetEpoch()} }
-			}`},
+			}
+			OLD`},
 	}},
 
 	{"no-hold", "budget", "mutation-burst", []edit{
