@@ -10,7 +10,8 @@
 // # Sending
 //
 // Sending, setting a timer and changing a message first fetch the waiting mail,
-// so that they use the newest addresses, members and blocks. Any device of the user
+// so that they use the newest addresses, members and blocks. A queued group message also goes to a
+// member whose earlier addition the device reads before the submission. Any device of the user
 // sends a lost message again, unless it was deleted or its recipient was blocked since; package
 // ledger has the rules. A message to a recipient who is blocked afterwards stays unconfirmed,
 // and may still arrive. An edit or a reaction that the user has replaced is not sent any more.

@@ -304,10 +304,11 @@ func (c *Service) updateGroup(tx *store.Tx, id string, view *group.View, merge f
 			return err
 		}
 	}
-	if slices.ContainsFunc(state.Members, func(member group.Member) bool { return !member.Removed && !previous.HasMember(member.Fingerprint) }) {
-		return c.applyEarlyChanges(tx, id)
+	added := slices.DeleteFunc(slices.Clone(state.Members), func(member group.Member) bool { return member.Removed || previous.HasMember(member.Fingerprint) })
+	if len(added) == 0 {
+		return nil
 	}
-	return nil
+	return errors.Join(c.addLateMembers(tx, id, added), c.applyEarlyChanges(tx, id))
 }
 
 // ListGroupsWithBlockedMembers returns the user's groups that a blocked contact is in.

@@ -16,24 +16,6 @@ import (
 	"example.org/vostok/internal/testutil"
 )
 
-// The recipients are chosen when Bob queues the message, before he has fetched the addition.
-func TestKnownIssueQueuedGroupMessageMissesANewMember(t *testing.T) {
-	group, alice, bob, _ := startGroup(t)
-	dave := createTestDevice(t, alice.relays, 0)
-	alice.importDevice(dave)
-	alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
-	alice.relays.WaitUntilSettled()
-	_, err := bob.openOfflineChat().SendDraft(t.Context(), types.Draft{Group: group.ID, Text: "queued"})
-	require.NoError(t, err)
-	syncInTurn(bob)
-	bob.sendDraft(types.Draft{Group: group.ID, Text: "later"})
-	syncInTurn(bob, alice, dave)
-	require.Contains(t, alice.listInbox(), "queued")
-	inbox := dave.listInbox()
-	require.Contains(t, inbox, "later")
-	knownissue.ExpectFailure(t, slices.Contains(inbox, "queued"), "the new member has %q, expected the queued message too", inbox)
-}
-
 // canDecryptSessionKey reports whether key decrypts the first key packet of the PGP/MIME message raw.
 func canDecryptSessionKey(t *testing.T, raw []byte, key *packet.PrivateKey) bool {
 	t.Helper()

@@ -170,6 +170,11 @@ func (tx *Tx) HasLaterQueuedMessage(message Message) (bool, error) {
 	return found, err
 }
 
+// ListUnsubmittedMessages returns the rows of the group id that await their first submission, oldest first.
+func (tx *Tx) ListUnsubmittedMessages(id string) ([]Message, error) {
+	return listRows(tx, newMessageDecoder(), selectMessages+"INDEXED BY queued_messages WHERE state = 'queued' AND group_id = ? AND from_address = '' ORDER BY id", id)
+}
+
 // Timer is a chat's time after which messages disappear.
 type Timer struct {
 	// Seconds is 0 if they stay.
