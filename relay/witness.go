@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/governor"
 	"example.org/vostok/internal/network"
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/replica"
@@ -114,11 +115,14 @@ func (s *Server) newWitnessTask(set *services) func(context.Context) error {
 // serveTerm runs the services of a leader until ctx ends. If all three stores are old copies, it
 // restarts them above the UIDs of the later ones.
 func (s *Server) serveTerm(ctx context.Context, database *store.Store, attach func(network.Service) net.Listener) error {
+	governor.ExpectBurst() // A follower runs on few processors, and all users are waiting.
 	for {
+		start := time.Now()
 		set, err := s.activateServices(ctx, database, attach)
 		if err != nil {
 			return err
 		}
+		s.options.Logger.Info("the leader's services have started", "duration", time.Since(start).Round(time.Millisecond))
 		select {
 		case <-ctx.Done():
 			return s.deactivateServices()

@@ -44,3 +44,20 @@ func TestStolenShareIgnoresIdleTime(t *testing.T) {
 	require.Zero(t, computeStolenShare(first, first))
 	require.Zero(t, computeStolenShare(first, machineTimes{}))
 }
+
+func TestExpectedBurstGetsAllProcessorsWithoutLoad(t *testing.T) {
+	t.Setenv("GOGC", "100")
+	t.Setenv("GOMAXPROCS", "")
+	ctx, cancel := context.WithCancel(t.Context())
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		Run(ctx)
+	}()
+	defer func() { cancel(); <-stopped }()
+	ExpectBurst()
+	require.Eventually(t, func() (usesAll bool) {
+		processors.update(func() { usesAll = processors.maxCount > 0 && processors.chosenCount == processors.maxCount })
+		return usesAll
+	}, time.Minute, time.Millisecond)
+}

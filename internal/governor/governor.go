@@ -49,17 +49,44 @@ func Run(ctx context.Context) {
 		}
 		// On one processor only load matters, and load causes collections. So an
 		// idle process is never woken.
-		if state.processorCount == 1 && usedCores < idleCores && !waitForSignal(ctx, notifyAfterCollection()) {
-			return
+		isBurst := state.processorCount == 1 && usedCores < idleCores && waitForBurst(ctx, notifyAfterCollection())
+		if remaining := sampleInterval - time.Since(previousTime); remaining > 0 && !isBurst {
+			isBurst = waitForBurst(ctx, time.After(remaining))
 		}
-		if remaining := sampleInterval - time.Since(previousTime); remaining > 0 && !waitForSignal(ctx, time.After(remaining)) {
+		if ctx.Err() != nil {
 			return
+		} else if isBurst {
+			state.processorCount, state.lowSampleCount = state.maxProcessors, 0
 		}
 		cpuTime, _ := readCPUTime()
 		now := time.Now()
 		usedCores = float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime))
 		previousTime, previousCPUTime = now, cpuTime
 	}
+}
+
+// bursts has a value from a call of ExpectBurst until Run has taken it.
+var bursts = make(chan struct{}, 1)
+
+// ExpectBurst makes [Run] use all processors now, instead of after samples of the load that follows.
+// Their number falls again as usual. Without Run it has no effect.
+func ExpectBurst() {
+	select {
+	case bursts <- struct{}{}:
+		runtime.Gosched() // The caller may be about to keep the only processor busy.
+	default:
+	}
+}
+
+// waitForBurst returns true after a call of ExpectBurst, and false if signal or the end of ctx comes first.
+func waitForBurst[Value any](ctx context.Context, signal <-chan Value) bool {
+	select {
+	case <-bursts:
+		return true
+	case <-signal:
+	case <-ctx.Done():
+	}
+	return false
 }
 
 // waitForSignal returns false if ctx ends first.

@@ -35,7 +35,7 @@ const (
 	// The rates are per second, in each direction.
 	releaseRate, chatRate = 40, 10
 	// idleDeviceCount connections only log in again. The chat is between chatPairCount pairs of real clients.
-	idleDeviceCount, chatPairCount = 1000, 30
+	idleDeviceCount, chatPairCount = 2000, 30
 
 	lagDuration, downDuration, returnDuration = 8 * time.Second, 20 * time.Second, 10 * time.Second
 	chatTarget                                = 2 * time.Second
@@ -126,7 +126,9 @@ func startLeaderKillRun(b *testing.B) *leaderKillRun {
 
 // sendUpload gives the large relay an upload for the others, or another relay one for the large relay.
 func (r *leaderKillRun) sendUpload(ctx context.Context, relayIndex int, hold time.Duration) error {
-	drawRecipient := func() address.Address { return buildLogin(1+mathrand.N(killRelayCount-1), mathrand.N(ownerCount)).Address }
+	drawRecipient := func() address.Address {
+		return buildLogin(1+mathrand.N(killRelayCount-1), mathrand.N(ownerCount)).Address
+	}
 	if relayIndex > 0 {
 		relayIndex = 1 + mathrand.N(killRelayCount-2)
 		drawRecipient = func() address.Address { return buildLogin(0, mathrand.N(largeAccountCount)).Address }

@@ -81,8 +81,18 @@ func (g *generation) countSlicesBefore(sequence uint64) uint32 {
 
 // addRow copies the entries of value. slots is nil, or has an element for each.
 func (g *generation) addRow(value []byte, slots []*journalSlot) error {
+	firstSlice := uint32(g.slices.Len())
+	err := g.appendEntries(value, slots)
+	if g.addToBuckets(firstSlice); err != nil {
+		g.removeLastRow()
+	}
+	return err
+}
+
+// appendEntries is addRow without the buckets. It keeps a row that is invalid.
+func (g *generation) appendEntries(value []byte, slots []*journalSlot) error {
 	var codec entryCodec
-	row, firstSlice := store.NewDecoder(value, journalVersion), uint32(g.slices.Len())
+	row, sequence := store.NewDecoder(value, journalVersion), g.getNextSequence()
 	for index := range row.ReadCount() {
 		local, n := row.ReadSharedBytes(), codec.readNumbers(row)
 		slot := &journalSlot{}
@@ -107,10 +117,8 @@ func (g *generation) addRow(value []byte, slots []*journalSlot) error {
 		})
 	}
 	g.rowEnds = append(g.rowEnds, uint32(g.slices.Len()))
-	g.addToBuckets(firstSlice)
 	if err := row.Finish(); err != nil {
-		g.removeLastRow()
-		return fmt.Errorf("read journal row %d: %w", g.getNextSequence(), err)
+		return fmt.Errorf("read journal row %d: %w", sequence, err)
 	}
 	return nil
 }

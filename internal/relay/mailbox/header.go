@@ -91,13 +91,18 @@ func (s *Service) openMailbox(reader store.Reader, owner address.Address) (curre
 	for _, entry := range entries {
 		current.nextUID, current.tailBytes = entry.uid+1, current.tailBytes+int64(entry.size)
 	}
-	current.tailLength, current.isComplete = uint32(len(entries)), true
-	current.messageCount, current.updateBytes = current.messageCount+current.tailLength, current.updateBytes+current.tailBytes
-	if incarnation.uidSkip > current.uidSkip {
-		current.nextUID = uint32(min(uint64(current.nextUID)+incarnation.uidSkip-current.uidSkip, math.MaxUint32))
-		current.uidSkip, current.hasUnsavedSkip = incarnation.uidSkip, true
-	}
+	current.tailLength = uint32(len(entries))
+	current.markComplete(incarnation.uidSkip)
 	return current, nil
+}
+
+// markComplete follows the addition of the tail to nextUID, tailLength and tailBytes. uidSkip is the incarnation's.
+func (h *header) markComplete(uidSkip uint64) {
+	h.messageCount, h.updateBytes, h.isComplete = h.messageCount+h.tailLength, h.updateBytes+h.tailBytes, true
+	if uidSkip > h.uidSkip {
+		h.nextUID = uint32(min(uint64(h.nextUID)+uidSkip-h.uidSkip, math.MaxUint32))
+		h.uidSkip, h.hasUnsavedSkip = uidSkip, true
+	}
 }
 
 // openHeader is openMailbox, except that the header may be the row alone.
@@ -179,7 +184,7 @@ func (s *Service) saveAndNotify(tx *store.Tx, current handle) error {
 
 // preloadHeaders fills the cache with two sequential scans, where a transaction would
 // read two rows at random for each mailbox. No transaction may be using the Service.
-func (s *Service) preloadHeaders(ctx context.Context, reader store.Reader) {
+func (s *Service) preloadHeaders(ctx context.Context, reader store.Reader) (isLoaded bool) {
 	headers := keytable.NewCache[header](s.headerCacheBytes)
 	err := s.accounts.Scan(reader, "", func(holder account.Account) (bool, error) {
 		if initial := newHeader(); holder.IsReceiving() {
@@ -198,9 +203,10 @@ func (s *Service) preloadHeaders(ctx context.Context, reader store.Reader) {
 	}
 	if err != nil {
 		s.logger.Warn("cannot preload the mailbox headers", "error", err)
-		return
+		return false
 	}
 	s.headers = headers
+	return true
 }
 
 func (h *header) recordAccount(holder *account.Account) {

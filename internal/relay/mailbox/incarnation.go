@@ -188,12 +188,15 @@ func (s *Service) Load(ctx context.Context) error {
 	s.incarnation.Store(&current)
 	return s.store.ViewLocal(ctx, func(reader store.Reader) error {
 		var preloader sync.WaitGroup
-		defer preloader.Wait()
-		preloader.Go(func() { s.preloadHeaders(ctx, reader) })
+		var hasHeaders bool
+		preloader.Go(func() { hasHeaders = s.preloadHeaders(ctx, reader) })
 		// After an error, HasQuarantinedMail reads the rows of each mailbox.
 		quarantined, listErr := s.listQuarantined(reader, store.NewKey(tableQuarantine))
 		s.isQuarantineUnused.Store(listErr == nil && len(quarantined) == 0)
-		_, err := s.journal.synchronize(reader)
+		loaded, err := s.journal.load(reader)
+		if preloader.Wait(); hasHeaders {
+			s.completeHeaders(loaded, current.uidSkip)
+		}
 		return err
 	})
 }
