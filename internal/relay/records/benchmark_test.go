@@ -4,11 +4,17 @@ package records_test
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/record"
+	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/records"
 	"example.org/vostok/internal/testutil"
 	"example.org/vostok/relay/relaytest"
 )
@@ -62,4 +68,32 @@ func BenchmarkMove(b *testing.B) {
 		}
 		return err
 	})
+}
+
+// BenchmarkClaimAndReport measures the CPU time of a record relay, and of its link, for the two writes of a lease.
+// One iteration is a request with the claims of 24 movers, and one with their reports.
+func BenchmarkClaimAndReport(b *testing.B) {
+	const moverCount, reportBytes = 24, 2000
+	relays := relaytest.Start(b, 2, relaytest.Options{})
+	holder := relays.NewPeer(0, ownRelay)
+	requests := make([][]byte, 2*b.N)
+	for index := range requests {
+		operations, previous := make([]api.RecordOperation, moverCount), uint64(index%2)
+		for mover := range operations {
+			signer := record.NewSigner(sha256.Sum256(fmt.Append(nil, index/2, " ", mover)))
+			sealed, err := signer.Seal([32]byte{}, previous+1, make([]byte, previous*reportBytes))
+			require.NoError(b, err)
+			operations[mover] = api.RecordOperation{Key: signer.Key(), Write: &sealed, IfSequence: &previous, IsVerified: true}
+		}
+		requests[index] = records.EncodeOperations(operations)
+	}
+	start := testutil.MeasureCPUTime()
+	for _, request := range requests {
+		response, err := holder.Call(b.Context(), recordRelay, peer.KindRecords, request)
+		require.NoError(b, err)
+		results, err := records.DecodeResults(response.Body)
+		require.NoError(b, err)
+		require.Nil(b, results[moverCount-1].Error)
+	}
+	b.ReportMetric(float64((testutil.MeasureCPUTime()-start).Microseconds())/float64(b.N*moverCount), "cpu-µs/lease")
 }

@@ -22,7 +22,7 @@ func (s *Service) WriteDuring(ctx context.Context, owner address.Address, operat
 	_, err := s.admitOperations(owner, operations)
 	refusal, isRefused := errors.AsType[*api.Error](err)
 	if !isRefused {
-		refusal = s.checkOperation(s.options.Domain, operation)
+		refusal = s.checkOperation(s.ownPayer, operation)
 	}
 	if refusal == nil {
 		refusal = s.verifyWrite(operation)
@@ -34,7 +34,7 @@ func (s *Service) WriteDuring(ctx context.Context, owner address.Address, operat
 	err = update(func(tx *store.Tx) error {
 		stored, err := loadRow(tx, operation.Key)
 		if err == nil {
-			results[0], err = s.writeRecord(tx, s.options.Domain, operations[0], stored, true)
+			results[0], err = s.writeRecord(tx, s.ownPayer, operations[0], stored, true)
 		}
 		return err
 	})

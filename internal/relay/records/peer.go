@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/peer"
@@ -78,7 +77,8 @@ func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Resp
 		return peer.Response{Status: peer.StatusTooLarge, Body: fmt.Appendf(nil, "request exceeds %d bytes", api.MaxBodySize)}
 	}
 	// Records do not wait behind their operator's mail.
-	owner := budget.IdentifyPeer("records of " + address.GetRegisteredDomain(request.Sender))
+	charged := s.newPayer(request.Sender)
+	owner := budget.IdentifyPeer("records of " + charged.registeredDomain)
 	if request.Length > peer.MaxSmallBytes {
 		// The body, its decoded form and the transaction.
 		memory, err := s.options.Memory.Reserve(ctx, owner, 3*int64(request.Length))
@@ -108,7 +108,7 @@ func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Resp
 	defer meter.Release()
 	// A response that is too large would also fail the other accounts' operations in it.
 	meter.maxBytes = peer.MaxResponseBytes - 2*api.MaxRecordOperations*freeRecordBytes
-	results, err := s.Apply(store.WithOwner(ctx, store.Owner("peer:"+request.Sender)), request.Sender, exchange.Operations)
+	results, err := s.applyFor(store.WithOwner(ctx, store.Owner("peer:"+request.Sender)), charged, exchange.Operations)
 	if err == nil && isBinary(body) {
 		body = encodeResults(results)
 	} else if err == nil {

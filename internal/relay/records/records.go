@@ -76,6 +76,7 @@ type Service struct {
 	verified          verifiedSet
 	batcher           batcher
 	options           Options
+	ownPayer          payer
 	timers            *schedule.Schedule
 	accountOperations *ratelimit.Limiter[address.Address]
 	accountBytes      *ratelimit.Limiter[address.Address]
@@ -103,6 +104,7 @@ func New(options Options) *Service {
 		waiters:           map[record.Key]*waiter{},
 		silentUntil:       map[string]time.Time{},
 	}
+	s.ownPayer = s.newPayer(options.Domain)
 	bufferBytes := cmp.Or(options.Memory.GetStats().Total, defaultBufferBytes)
 	s.lookups, s.subscriptions = newLookupService(s, options.ExpiryClock, bufferBytes/lookupMemoryDivisor), newSubscriptions(bufferBytes/subscriptionMemoryDivisor)
 	s.timers = schedule.New(options.Store, options.ExpiryClock, options.Logger, tableTimers, s.expireRecord)
@@ -133,19 +135,36 @@ func (s *Service) Get(ctx context.Context, key record.Key) (*record.Record, erro
 	return s.dropForgery(key, stored).getRecord(), err
 }
 
+// payer is an authenticating relay.
+type payer struct {
+	domain, registeredDomain string
+	// isExempt is true for this relay.
+	isExempt bool
+}
+
+func (s *Service) newPayer(domain string) payer {
+	return payer{domain, address.GetRegisteredDomain(domain), domain == s.options.Domain}
+}
+
 // Apply runs validated operations on this relay's store, in order and in one
 // transaction. authenticatingRelay is the authenticated domain that writes are charged to.
 func (s *Service) Apply(ctx context.Context, authenticatingRelay string, operations []api.RecordOperation) ([]api.RecordResult, error) {
+	return s.applyFor(ctx, s.newPayer(authenticatingRelay), operations)
+}
+
+func (s *Service) applyFor(ctx context.Context, charged payer, operations []api.RecordOperation) ([]api.RecordResult, error) {
 	results := make([]api.RecordResult, len(operations))
 	hasWrites := false
-	isVerified := make([]bool, len(operations))
+	isVerified, isDeferred := make([]bool, len(operations)), s.findDeferrableWrites(ctx, charged, operations)
 	operationCount.Add(len(operations))
 	for index, operation := range operations {
-		if results[index].Error = s.checkOperation(authenticatingRelay, operation); operation.Write == nil {
+		if results[index].Error = s.checkOperation(charged, operation); operation.Write == nil {
 			readCount.Add(1)
-			results[index].IsWatched = operation.Watch && s.subscriptions.subscribe(authenticatingRelay, operation.Key)
-		} else if results[index].Error == nil {
-			isVerified[index], results[index].Error = s.verifyBeforeTransaction(ctx, authenticatingRelay, operation)
+			results[index].IsWatched = operation.Watch && s.subscriptions.subscribe(charged.domain, operation.Key)
+		} else if results[index].Error == nil && !isDeferred[index] {
+			if isVerified[index] = true; !operation.IsVerified || !charged.isExempt {
+				results[index].Error = s.verifyWrite(operation)
+			}
 		}
 		hasWrites = hasWrites || operation.Write != nil && results[index].Error == nil
 	}
@@ -160,7 +179,7 @@ func (s *Service) Apply(ctx context.Context, authenticatingRelay string, operati
 			}
 			stored, err := loadRow(reader, operation.Key)
 			if err == nil && operation.Write != nil {
-				results[index], err = s.writeRecord(tx, authenticatingRelay, operation, stored, isVerified[index])
+				results[index], err = s.writeRecord(tx, charged, operation, stored, isVerified[index])
 			} else if stored.Sequence > operation.KnownSequence || stored.Sequence == operation.KnownSequence && !operation.IgnoresUnchanged {
 				stored = s.dropForgery(operation.Key, stored)
 				isWatched := results[index].IsWatched
@@ -177,7 +196,7 @@ func (s *Service) Apply(ctx context.Context, authenticatingRelay string, operati
 	if !hasWrites {
 		return results, s.options.Store.View(ctx, func(reader store.Reader) error { return applyOperations(reader, nil) })
 	}
-	err := s.options.Store.UpdateWithin(ctx, s.options.Slots.AddCommit(authenticatingRelay, authenticatingRelay != s.options.Domain), func(tx *store.Tx) error { return applyOperations(tx, tx) })
+	err := s.options.Store.UpdateWithin(ctx, s.options.Slots.AddCommit(charged.domain, !charged.isExempt), func(tx *store.Tx) error { return applyOperations(tx, tx) })
 	crashpoint.Reach("relay.records.after-write")
 	return results, err
 }
@@ -191,14 +210,14 @@ func buildReadResult(sequence uint64, stored *record.Record, knownSequence uint6
 }
 
 // checkOperation does the checks that need neither a transaction nor the signature.
-func (s *Service) checkOperation(authenticatingRelay string, operation api.RecordOperation) *api.Error {
+func (s *Service) checkOperation(charged payer, operation api.RecordOperation) *api.Error {
 	switch {
 	case operation.Relay != s.options.Domain:
 		return api.Errorf(api.CodeInvalidRequest, "relay is %s, expected %s", operation.Relay, s.options.Domain)
 	case operation.Write == nil:
 		return nil
-	case authenticatingRelay != s.options.Domain && !s.relayBytes.Allow(address.GetRegisteredDomain(authenticatingRelay), countChargedBytes(*operation.Write)):
-		return api.Errorf(api.CodeRateLimited, "%s has written more than %d bytes of records in an hour", authenticatingRelay, s.options.RelayQuotaBytes)
+	case !charged.isExempt && !s.relayBytes.Allow(charged.registeredDomain, countChargedBytes(*operation.Write)):
+		return api.Errorf(api.CodeRateLimited, "%s has written more than %d bytes of records in an hour", charged.domain, s.options.RelayQuotaBytes)
 	}
 	return nil
 }
@@ -209,17 +228,15 @@ func canReplace(operation api.RecordOperation, stored row) bool {
 	return isExpected && operation.Write.Sequence > stored.Sequence || operation.Write.Equal(stored.Record)
 }
 
-// writeRecord takes the result of verifyBeforeTransaction as isVerified.
-func (s *Service) writeRecord(tx *store.Tx, authenticatingRelay string, operation api.RecordOperation, stored row, isVerified bool) (api.RecordResult, error) {
+// writeRecord takes an isVerified of false only for a write that findDeferrableWrites has returned.
+func (s *Service) writeRecord(tx *store.Tx, charged payer, operation api.RecordOperation, stored row, isVerified bool) (api.RecordResult, error) {
 	written, now := *operation.Write, s.options.ExpiryClock.Now()
-	isExempt := authenticatingRelay == s.options.Domain
-	authenticatingRelay = address.GetRegisteredDomain(authenticatingRelay)
-	usageKey := buildUsageKey(authenticatingRelay)
+	usageKey := buildUsageKey(charged.registeredDomain)
 	usage, err := store.GetUint(tx, usageKey)
 	if err != nil {
 		return api.RecordResult{}, err
 	}
-	hasRoom := isExempt || s.checkGrowth(authenticatingRelay, int64(usage), operation) == nil
+	hasRoom := charged.isExempt || s.checkGrowth(charged.registeredDomain, int64(usage), operation) == nil
 	// The key may have got another record since. A fallback enlarges the row.
 	if !isVerified && stored.Sequence != 0 && (!canDeferVerification(operation, stored) || !hasRoom || operation.MustNotGrow) {
 		if refusal := s.verifyWrite(operation); refusal != nil {
@@ -238,12 +255,12 @@ func (s *Service) writeRecord(tx *store.Tx, authenticatingRelay string, operatio
 		return api.RecordResult{Error: api.Errorf(api.CodeRateLimited, "your account or your IP address has added too many bytes of records today")}, nil
 	}
 	if isLarger && !hasRoom {
-		return api.RecordResult{Error: s.checkGrowth(authenticatingRelay, int64(usage), operation)}, nil
+		return api.RecordResult{Error: s.checkGrowth(charged.registeredDomain, int64(usage), operation)}, nil
 	}
 	if stored.Sequence == 0 {
 		s.timers.Add(tx, now.Add(timing.RecordLifetime), operation.Key[:])
 	}
-	saved, key := row{Record: written, authenticatingRelay: authenticatingRelay, writtenAt: now, isUnverified: !isVerified}, operation.Key
+	saved, key := row{Record: written, authenticatingRelay: charged.registeredDomain, writtenAt: now, isUnverified: !isVerified}, operation.Key
 	if !isVerified {
 		saved.fallback = stored.Record
 	}

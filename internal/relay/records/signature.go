@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"example.org/vostok/internal/api"
@@ -67,23 +68,25 @@ func canDeferVerification(operation api.RecordOperation, stored row) bool {
 		stored.fallback.Sequence == 0 && len(stored.Ciphertext) <= maxFallbackBytes
 }
 
-// verifyBeforeTransaction returns false, and no refusal, for a write that needs no verification while its key has its present record.
-func (s *Service) verifyBeforeTransaction(ctx context.Context, authenticatingRelay string, operation api.RecordOperation) (isVerified bool, refusal *api.Error) {
-	if operation.IsVerified && authenticatingRelay == s.options.Domain {
-		return true, nil
+// findDeferrableWrites returns, for each of operations, whether it is a write of another relay that needs no
+// verification while its key has its present record. All share one view.
+func (s *Service) findDeferrableWrites(ctx context.Context, charged payer, operations []api.RecordOperation) (isDeferrable []bool) {
+	isDeferrable = make([]bool, len(operations))
+	isCandidate := func(operation api.RecordOperation) bool { return operation.Write != nil && operation.IsVerified }
+	if charged.isExempt || !slices.ContainsFunc(operations, isCandidate) {
+		return isDeferrable
 	}
-	if operation.IsVerified {
-		var stored row
-		err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
-			stored, err = loadRow(reader, operation.Key)
-			return err
-		})
-		if err == nil && canDeferVerification(operation, stored) {
-			return false, nil
+	// The transaction that follows reports any error.
+	_ = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
+		for index, operation := range operations {
+			if isCandidate(operation) {
+				stored, err := loadRow(reader, operation.Key)
+				isDeferrable[index] = err == nil && canDeferVerification(operation, stored)
+			}
 		}
-	}
-	refusal = s.verifyWrite(operation)
-	return refusal == nil, refusal
+		return nil
+	})
+	return isDeferrable
 }
 
 // dropForgery returns stored. If its signature is wrong, the result has the fallback, or is the zero row if that is wrong too.
