@@ -18,29 +18,6 @@ import (
 	"example.org/vostok/relay/relaytest"
 )
 
-// The relay ignores the mailed order of a suspended account, and the device makes no request after the move.
-func TestKnownIssueQueuedMoveOffASuspendedAccountStartsNoDrain(t *testing.T) {
-	f := startMoveFixture(t, 2)
-	mover, oldLogin := f.seedUser(nil)
-	mover.requireSync()
-	applyAction := func(action relay.AccountAction) relay.AccountInfo {
-		info, err := f.Server(0).ManageAccount(t.Context(), relay.AccountRequest{Address: oldLogin.Address.String(), Action: action})
-		require.NoError(t, err)
-		return info
-	}
-	messageCount := applyAction(relay.AccountSuspend).Messages
-	mover.removeAPI(f.Domain(0))
-	result, err := mover.Move(t.Context(), f.Domain(1), client.MoveOptions{})
-	require.NoError(t, err)
-	f.WaitUntil("the old relay has any mailed order", func() bool {
-		return result.State == client.ChangeStateSaved || f.GetStatus(0).Drains > 0 || applyAction(relay.AccountShow).Messages > messageCount
-	})
-	applyAction(relay.AccountResume)
-	drainCount := f.GetStatus(0).Drains
-	knownissue.ExpectFailure(t, result.State == client.ChangeStateSaved || drainCount == 1,
-		"the move is %s with %d drains, expected the state saved or 1 drain", result.State, drainCount)
-}
-
 // serveNotFound answers 404 on the HTTPS port that options had for the relay of domain.
 func serveNotFound(t *testing.T, authority *testnet.Authority, domain string, options *relay.Options) {
 	certificatePEM, keyPEM, err := authority.Issue(domain)

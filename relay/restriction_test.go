@@ -81,3 +81,17 @@ func TestBlockRefusesDeferredMail(t *testing.T) {
 		t.Fatalf("the block returned %+v and %v, expected an empty queue", report, err)
 	}
 }
+
+func TestResumptionAppliesNoOrderAgain(t *testing.T) {
+	t.Parallel()
+	relays := relaytest.Start(t, 2, relaytest.Options{})
+	owner, target := api.Credentials{Address: "movingaway@relay1.test", Password: "Q7ZK2WMX4JTB6RVC3HNY5DPLGF"}, relays.CreateAccount(1)
+	relays.FetchMail(owner)
+	field, err := drainorder.FormatField(owner, api.DrainRequest{ForwardTo: []address.Address{target.Address}, Version: 1})
+	require.NoError(t, err)
+	require.NoError(t, relays.SubmitMail(target, slices.Concat(field, relaytest.NewMail(t, target.Address)), owner.Address))
+	relays.WaitUntilSettled()
+	require.Len(t, applyAccountAction(t, relays, relay.AccountShow, owner).ForwardTo, 1)
+	applyAccountAction(t, relays, relay.AccountBan, owner)
+	require.Empty(t, applyAccountAction(t, relays, relay.AccountResume, owner).ForwardTo)
+}

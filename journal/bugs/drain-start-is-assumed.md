@@ -15,7 +15,8 @@
 order. A web server's 404 in place of a Vostok relay is a failure like silence. Devices, relays and the simulator draw a password again
 if it would get no order key. An overdue drain asks its relay, and no date retires an address. A refused last fetch is repeated for 180 days.
 
-**Open.** A relay that is silent during the move, and has also suspended the account, ignores the order. The device finds that out with its next request.
+**Later.** A relay that was silent during the move, and had also suspended the account, ignored the order for good. `resume` now applies the orders in the mailbox, which needs no new state and
+also covers those that `013c8072` has stored (`TestOrderThatWasMailedDuringASuspensionAppliesAtItsEnd`). It costs one scan of that mailbox.
 
 **Tests.** `TestMoveIsSavedWhileItsDrainOrderWouldBeIgnored`, `TestMoveOffASuspendedAccountIsSaved`, `TestWebServerInPlaceOfTheOldRelayGetsAMailedOrder`,
 `TestSiblingDrainsAnAddressWhoseRemovalIsOver31DaysOld`, `TestLateChangeIsSavedUntilItsRelayAnswers`, `TestRefusedLoginGivesUpNoClosingMailbox`.

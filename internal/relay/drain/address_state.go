@@ -10,6 +10,7 @@ import (
 	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/drainorder"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/mailbox"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -209,6 +210,27 @@ func (s *Service) applyMailedOrder(tx *store.Tx, recipients []address.Address, m
 	}
 	if _, isRefusal := errors.AsType[*api.Error](err); isRefusal {
 		return nil // It stays an ordinary mail.
+	}
+	return err
+}
+
+// applyStoredOrders applies the orders in the mailbox of owner, newest first. Their devices may be offline, and rely on them.
+func (s *Service) applyStoredOrders(tx *store.Tx, owner address.Address) error {
+	var candidates []mailbox.Message
+	err := s.options.Mailboxes.Scan(tx, owner, 0, func(message mailbox.Message) (bool, error) {
+		if !message.IsSlice() && message.From == "" {
+			candidates = append(candidates, message)
+		}
+		return true, nil
+	})
+	for _, message := range slices.Backward(candidates) {
+		stored, readErr := s.options.Mailboxes.ReadEnvelope(tx, message)
+		if readErr == nil && stored.HasBody() {
+			stored.Data, readErr = tx.GetBlobRange(stored.Body.ID, 0, min(stored.Body.Size, store.ChunkBytes))
+		}
+		if readErr == nil && err == nil { // Damaged mail must not keep the account restricted.
+			err = s.applyMailedOrder(tx, []address.Address{owner}, stored.Data)
+		}
 	}
 	return err
 }

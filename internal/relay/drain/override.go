@@ -197,6 +197,7 @@ func (s *Service) FollowRelayList(tx *store.Tx, owner address.Address, addresses
 }
 
 // Restrict replaces the restriction of owner's account. account.Banned also ends its forwarding and its queued mail.
+// account.Unrestricted applies the orders that were mailed meanwhile.
 func (s *Service) Restrict(tx *store.Tx, owner address.Address, restriction account.Restriction) error {
 	isBanned := restriction == account.Banned
 	if s.options.Queue.SetBanned(tx, owner, isBanned); isBanned {
@@ -204,7 +205,10 @@ func (s *Service) Restrict(tx *store.Tx, owner address.Address, restriction acco
 			return err
 		}
 	}
-	return errors.Join(s.putRestrictionCopy(tx, owner, restriction), s.options.Accounts.Restrict(tx, owner, restriction))
+	if err := errors.Join(s.putRestrictionCopy(tx, owner, restriction), s.options.Accounts.Restrict(tx, owner, restriction)); err != nil || restriction != account.Unrestricted {
+		return err
+	}
+	return s.applyStoredOrders(tx, owner)
 }
 
 // NeedsSignedUpdates implements mailbox.Forwarder. An address with an override
