@@ -22,7 +22,7 @@ login would lock them out. So a current address needs one only on a device with 
 
 **A wrong guess.** Our tests took a relay with an empty store for a later owner. With the same DKIM key it is the same relay, and recovers its accounts from its witnesses.
 
-**Cost.** One HTTPS request, and usually a TLS handshake, per connection to a draining mailbox. A move itself has none, because it logs in while the address is current.
-While the old relay's HTTPS port fails, devices get the proof over IMAP, before the login.
+**Cost.** One IMAP command and round trip per connection to a draining mailbox, [before the login](moves-in-a-row.md). At first it was an HTTPS request with its own TLS handshake.
+A move itself has none, because it logs in while the address is current.
 
 **What remains** is a [limit](../docs/guarantees.md#limits): relays without a key, a sibling that has missed the move and returns within 30 days, and an order that is still queued by mail.

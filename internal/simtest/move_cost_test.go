@@ -85,8 +85,8 @@ func TestSecondMoveOfABurstUploadsOnTheOpenIMAPConnection(t *testing.T) {
 	RunText(t, moveCostSchedule, Options{Script: func(w *World) {
 		_, firstErr := measureMove(w, "alice", "r1.test")
 		counts, err := measureMove(w, "alice", "r2.test")
-		if err = errors.Join(firstErr, err); err != nil || counts["imap_commands"] != 15 || counts["uploads"] != 2 {
-			t.Errorf("the move has returned %v after %d IMAP commands and %d uploads, expected 15 and 2", err, counts["imap_commands"], counts["uploads"])
+		if err = errors.Join(firstErr, err); err != nil || counts["imap_commands"] != 14 || counts["uploads"] != 2 {
+			t.Errorf("the move has returned %v after %d IMAP commands and %d uploads, expected 14 and 2", err, counts["imap_commands"], counts["uploads"])
 		}
 	}})
 }
@@ -97,6 +97,19 @@ func TestMoveToASilentRelayCostsTheOldOneNothing(t *testing.T) {
 		counts, err := measureMove(w, "alice", "r1.test")
 		if _, isSignUpError := errors.AsType[*move.SignUpError](err); !isSignUpError || counts["handshakes"] != 0 || counts["imap_commands"] != 0 {
 			t.Errorf("the move has returned %v after %d handshakes and %d IMAP commands, expected a failed sign-up and none", err, counts["handshakes"], counts["imap_commands"])
+		}
+	}})
+}
+
+// Each former relay gets one connection, which also carries its proof of identity. No record is read through a relay
+// that holds the burst, because it gets the upload in any case.
+func TestMoveCostsOneConnectionAndNoRecordReadPerDrain(t *testing.T) {
+	RunText(t, moveCostSchedule, Options{Script: func(w *World) {
+		for index, target := range []string{"r1.test", "r2.test", "r3.test", "r4.test"} {
+			counts, err := measureMove(w, "alice", target)
+			if expected := uint64(index + 2); err != nil || counts["handshakes"] != expected || counts["record_reads"] != 1 {
+				t.Errorf("the move to %s has returned %v after %d handshakes and %d record reads, expected %d and 1", target, err, counts["handshakes"], counts["record_reads"], expected)
+			}
 		}
 	}})
 }

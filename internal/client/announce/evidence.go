@@ -130,7 +130,9 @@ type Answer struct {
 	Delivered release.TagSet
 	Published SkipList
 	IsCutOff  bool
-	Err       error
+	// IsUnprobed means that no record was read through the relay, so it may be cut off; see ListDecisiveProbes.
+	IsUnprobed bool
+	Err        error
 	// IsUploadLost means that Err is that of an upload without a reply.
 	IsUploadLost bool
 }

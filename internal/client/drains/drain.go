@@ -250,7 +250,7 @@ func (c *Service) RepeatDrain(ctx context.Context, owner profile.Address) error 
 // NoteRemoval is for a relay that drains owner or has retired it. If that is a current address,
 // the relay has lost the end of a drain, which is therefore due again.
 func (c *Service) NoteRemoval(ctx context.Context, owner profile.Address) error {
-	state, err := profile.Read(c.Profile, c.Records.LoadSharedState)
+	state, err := profile.Read(c.Profile, records.LoadSharedState)
 	if err != nil || !slices.Contains(state.ListAddresses(), owner) || !state.MayHaveDrained(owner) {
 		return err
 	}

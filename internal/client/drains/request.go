@@ -82,6 +82,7 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 	// repeat it unless their lookup returns the new list.
 	if len(obligation.Goal.Request.ForwardTo) > 0 && !slices.Contains(a.State.GetLastListChange().Removed, obligation.Login.Address) {
 		writeLocator()
+		ctx = profile.WithAsyncRoute(ctx) // The list of this relay's uploads must not wait for the commit.
 	}
 	crashpoint.Reach("client.drain.before-request")
 	// A relay that is merely busy says when to return. An order would add to its load.

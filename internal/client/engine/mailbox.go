@@ -65,11 +65,12 @@ func (c *Client) openMailbox(ctx context.Context, mailbox store.Mailbox) (*mailb
 	if c.checkMailFits(mailbox.Address) != nil {
 		cursor = nil // fetchNewMail reports the error.
 	}
-	if err := c.VerifyLogin(ctx, profile.GetCredentials(mailbox)); err != nil {
+	check := fetch.IdentityCheck{Fallback: func(ctx context.Context) error { return c.VerifyLogin(ctx, profile.GetCredentials(mailbox)) }}
+	if check.Pin, err = c.Moves.SelectLoginPin(profile.GetCredentials(mailbox)); err != nil {
 		return nil, err
 	}
 	reading := c.Clock.Mark()
-	session, err := fetch.DialAndPrefetch(ctx, c.Network, mailbox.Address, mailbox.Password, cursor)
+	session, err := fetch.DialAndVerify(ctx, c.Network, mailbox.Address, mailbox.Password, cursor, check)
 	if err != nil {
 		return nil, err
 	}

@@ -62,7 +62,7 @@ func startPrefetchingSession(t *testing.T, capability string, uidNext int, curso
 			}
 		}
 	}()
-	session, err := newSession(t.Context(), watchdog.New(clientSide), "user@relay.test", `pass"word`, cursor)
+	session, err := newSession(t.Context(), watchdog.New(clientSide), "user@relay.test", `pass"word`, cursor, IdentityCheck{})
 	if err != nil {
 		t.Fatal(err)
 	}

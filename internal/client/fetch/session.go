@@ -92,22 +92,31 @@ func Dial(ctx context.Context, relays *network.Network, owner address.Address, p
 // DialAndPrefetch is Dial, and sends the requests of CheckCursor and Fetch for the UID at cursor
 // with the login, unless cursor is nil. It does not wait for their responses.
 func DialAndPrefetch(ctx context.Context, relays *network.Network, owner address.Address, password string, cursor *uint32) (*Session, error) {
+	return DialAndVerify(ctx, relays, owner, password, cursor, IdentityCheck{})
+}
+
+// DialAndVerify is DialAndPrefetch, and sends the password only if the server passes check.
+func DialAndVerify(ctx context.Context, relays *network.Network, owner address.Address, password string, cursor *uint32, check IdentityCheck) (*Session, error) {
 	socket, err := watchdog.Dial(ctx, relays, owner.Domain(), network.IMAP)
 	if err != nil {
 		return nil, err
 	}
-	return newSession(ctx, socket, owner, password, cursor)
+	return newSession(ctx, socket, owner, password, cursor, check)
 }
 
 var quoter = strings.NewReplacer(`\`, `\\`, `"`, `\"`, "\r", "", "\n", "")
 
 func quote(text string) string { return `"` + quoter.Replace(text) + `"` }
 
-// newSession takes one round trip.
-func newSession(ctx context.Context, socket *watchdog.Connection, owner address.Address, password string, cursor *uint32) (*Session, error) {
+// newSession takes one round trip, and another if check has a pin.
+func newSession(ctx context.Context, socket *watchdog.Connection, owner address.Address, password string, cursor *uint32, check IdentityCheck) (*Session, error) {
 	s := &Session{owner: owner, newMail: make(chan struct{}, 1)}
 	s.connection = newConnection(socket, s.applyResponse)
 	go s.connection.readResponses()
+	if err := check.verify(ctx, s.connection, owner.Domain()); err != nil {
+		s.Close()
+		return nil, err
+	}
 	// The message count of SELECT announces nothing new.
 	isCount := func(next response) bool {
 		count, found := strings.CutSuffix(strings.ToUpper(next.text), " EXISTS")

@@ -30,7 +30,7 @@ func RecordLineage(ctx context.Context, c *profile.Profile, owner address.Addres
 	isCurrent := func(stored *mailboxState) bool {
 		return stored != nil && (stored.Receipt.Epoch == 0 || stored.Receipt.Epoch == lineage.GetEpoch())
 	}
-	if before, err := profile.Read(c, loadState); err != nil || isCurrent(before[owner]) {
+	if before, err := profile.Read(c, loadSharedState); err != nil || isCurrent(before[owner]) {
 		return err
 	}
 	return updateState(ctx, c, func(tx *store.Tx, current state) error {

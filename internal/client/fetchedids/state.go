@@ -56,6 +56,11 @@ func loadState(tx *store.Tx) (state, error) {
 	return loaded, err
 }
 
+// loadSharedState returns a state, or nil, which the caller must not modify.
+func loadSharedState(tx *store.Tx) (state, error) {
+	return profile.LoadSharedJSONState[state](tx, stateName)
+}
+
 func (s state) save(tx *store.Tx) error { return profile.SaveJSONState(tx, stateName, s) }
 
 // getOrAdd returns the element for owner.

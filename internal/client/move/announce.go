@@ -72,9 +72,10 @@ type reconciliation struct {
 	releasesNow bool
 	// hasSaved means that the reconciliation has just saved a change, and so has merged the account
 	// record and measured the clock. created is the address that it added on a Vostok
-	// relay, and firstVersion is set if the change starts a burst.
+	// relay, and firstVersion is savedVersion if the change starts a burst.
 	hasSaved     bool
 	created      address.Address
+	savedVersion uint32
 	firstVersion uint32
 	// signUpInfo is the answer of the relay of created.
 	signUpInfo api.Info
@@ -347,6 +348,9 @@ func (p *reconciliation) reloadContacts(ctx context.Context) (hasChanged bool, e
 func (p *reconciliation) uploadPending(ctx context.Context) (failure, err error) {
 	var served []address.Address
 	for range maxPlans {
+		if p.probeHolders(ctx) {
+			p.applyHold()
+		}
 		hold := p.evidence.ComputeHold(p.isImmediate(), p.GetTimers(), p.getTime())
 		plan := p.evidence.PlanUploads(p.account, p.assessment, p.answers, hold, p.GetTimers(), p.getTime())
 		plan.Steps = slices.DeleteFunc(plan.Steps, func(step announce.Step) bool { return slices.Contains(served, step.Mailbox.Address) })
@@ -406,7 +410,7 @@ func (p *reconciliation) sendUpload(ctx context.Context, mailbox announce.Mailbo
 		return answer, err
 	}
 	if index := p.findAnswer(mailbox); index >= 0 {
-		answer.IsCutOff = p.answers[index].IsCutOff
+		answer.IsCutOff, answer.IsUnprobed = p.answers[index].IsCutOff, p.answers[index].IsUnprobed
 	}
 	for range 2 {
 		crashpoint.Reach("client.announce.before-upload")

@@ -166,8 +166,8 @@ func (p *reconciliation) askRelays(ctx context.Context, mailboxes []announce.Mai
 	}
 }
 
-// askRelay lists the relay's uploads. Unless they are all delivered, it also reads the
-// version's progress and release records through the relay, which shows whether it can connect out.
+// askRelay lists the relay's uploads. Unless they are all delivered, or the result of
+// another relay suffices, it also calls readRecords.
 func (p *reconciliation) askRelay(ctx context.Context, mailbox announce.Mailbox) announce.Answer {
 	answer := announce.Answer{Mailbox: mailbox}
 	if mailbox.Address != p.created {
@@ -177,21 +177,61 @@ func (p *reconciliation) askRelay(ctx context.Context, mailbox announce.Mailbox)
 		}
 	}
 	relays := p.account.State.ListRecordRelays()
-	requiredCount := min(len(relays), api.LeaseQuorum)
 	isFinished := slices.ContainsFunc(answer.Uploads, func(status api.UploadStatus) bool {
 		return status.Version == p.evidence.Version && len(status.Held) == 0 && len(status.Delivered) > 0
 	})
 	switch {
 	case len(relays) == 0, isFinished, mailbox.Draining && p.account.State.IsHiddenFrom(mailbox.Address):
 		return answer
-	case p.hasSaved && p.proxy.CountReached(mailbox.Address, relays) >= requiredCount:
+	case p.hasSaved && p.hasCarriedChange(mailbox):
 		return answer // The version is new, so it has no progress record.
-	case mailbox.Draining && len(answer.Uploads) == 0 && !p.IsForced && p.hasUsableAnswer():
-		return answer // The usable relay reaches the same records, and precedes this one as a holder.
+	case p.savedVersion == p.evidence.Version && p.account.State.HasLease() && slices.ContainsFunc(p.account.ListMailboxes(), p.hasCarriedChange),
+		mailbox.Draining && len(answer.Uploads) == 0 && p.hasUsableAnswer():
+		answer.IsUnprobed = true // Another relay reaches the same records.
+		return answer
 	case !p.IsForced && p.evidence.IsOnlyWriter(p.account, answer, p.getTime()):
 		return answer
 	}
+	return p.readRecords(ctx, answer)
+}
 
+// hasCarriedChange reports whether the relay of mailbox has taken the account record to enough record relays for a lease.
+func (p *reconciliation) hasCarriedChange(mailbox announce.Mailbox) bool {
+	relays := p.account.State.ListRecordRelays()
+	return p.proxy.CountReached(mailbox.Address, relays) >= min(len(relays), api.LeaseQuorum)
+}
+
+// probeHolders calls readRecords for the relays whose connection to the record relays decides who gets the upload, and
+// reports whether there were any. If one is cut off, it probes all others at once, because each round can take a timeout.
+func (p *reconciliation) probeHolders(ctx context.Context) (hasProbed bool) {
+	for range 2 {
+		probes := p.evidence.ListDecisiveProbes(p.account, p.answers, p.GetTimers(), p.getTime())
+		if len(probes) == 0 {
+			break
+		}
+		answers := slices.DeleteFunc(slices.Clone(p.answers), func(answer announce.Answer) bool {
+			return !answer.IsUnprobed || answer.Err != nil || !hasProbed && !slices.Contains(probes, answer.Mailbox)
+		})
+		requestCtx, cancel := context.WithTimeout(ctx, p.Clock.ShortenTimeout(profile.AccountRequestTimeout))
+		var requests sync.WaitGroup
+		for index, answer := range answers {
+			requests.Go(func() { answers[index] = p.readRecords(requestCtx, answer) })
+		}
+		requests.Wait()
+		cancel()
+		for _, answer := range answers {
+			p.applyAnswer(answer)
+		}
+		hasProbed = true
+	}
+	return hasProbed
+}
+
+// readRecords adds the version's progress and release records to answer. It reads them
+// through the relay of answer, which shows whether that can connect out.
+func (p *reconciliation) readRecords(ctx context.Context, answer announce.Answer) announce.Answer {
+	relays := p.account.State.ListRecordRelays()
+	requiredCount := min(len(relays), api.LeaseQuorum)
 	key := record.NewSigner(p.keys.deriveProgressSeed(p.evidence.Version)).Key()
 	releaseKey := p.keys.deriveReleaseSigner().Key()
 	var operations []api.RecordOperation
@@ -199,7 +239,7 @@ func (p *reconciliation) askRelay(ctx context.Context, mailbox announce.Mailbox)
 		operations = append(operations, api.RecordOperation{Relay: domain, Key: key}, api.RecordOperation{Relay: domain, Key: releaseKey})
 	}
 	// After an error the relay counts as cut off, and may still take the upload.
-	results, _ := p.API.ExchangeRecords(ctx, mailbox.Credentials, operations)
+	results, _ := p.API.ExchangeRecords(ctx, answer.Mailbox.Credentials, operations)
 	for index, result := range results {
 		isProgress := operations[index].Key == key
 		if isProgress && result.Error == nil {
@@ -217,6 +257,6 @@ func (p *reconciliation) askRelay(ctx context.Context, mailbox announce.Mailbox)
 			}
 		}
 	}
-	answer.IsCutOff = requiredCount > 0
+	answer.IsCutOff, answer.IsUnprobed = requiredCount > 0, false
 	return answer
 }

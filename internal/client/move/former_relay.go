@@ -63,10 +63,10 @@ func (c *Service) checkOrderKey(ctx context.Context, login api.Credentials) erro
 	}
 }
 
-// GuardLogin implements profile.Profile.VerifyLogin. It asks the relay for a proof of its pinned identity if the
-// address is removed, or if a sibling may have removed it long ago.
-func (c *Service) GuardLogin(ctx context.Context, login api.Credentials) error {
-	pin, err := profile.Read(c.Profile, func(tx *store.Tx) (string, error) {
+// SelectLoginPin returns the pinned identity that the relay of login has to prove before it gets the password, or "".
+// That is required if the address is removed, or if a sibling may have removed it long ago.
+func (c *Service) SelectLoginPin(login api.Credentials) (string, error) {
+	return profile.Read(c.Profile, func(tx *store.Tx) (string, error) {
 		mailboxes, listErr := tx.ListMailboxes()
 		progress, _, err := tx.GetMailboxProgress(login.Address)
 		isCurrent := slices.Contains(mailboxes, store.Mailbox{Address: login.Address, Password: login.Password})
@@ -74,7 +74,7 @@ func (c *Service) GuardLogin(ctx context.Context, login api.Credentials) error {
 		if err = errors.Join(listErr, err, absenceErr); err != nil || isCurrent && !mayHaveMissedDrain {
 			return "", err
 		}
-		state, err := c.Records.LoadSharedState(tx)
+		state, err := records.LoadSharedState(tx)
 		if err != nil {
 			return "", err
 		}
@@ -83,6 +83,11 @@ func (c *Service) GuardLogin(ctx context.Context, login api.Credentials) error {
 		}
 		return records.SelectRelayPin(tx, state, login.Address)
 	})
+}
+
+// GuardLogin implements profile.Profile.VerifyLogin. It asks the relay for a proof of the result of SelectLoginPin.
+func (c *Service) GuardLogin(ctx context.Context, login api.Credentials) error {
+	pin, err := c.SelectLoginPin(login)
 	if err != nil || pin == "" {
 		return err
 	}

@@ -296,7 +296,7 @@ func (p *reconciliation) saveChange(ctx context.Context, options types.MoveOptio
 		return types.ChangeResult{}, fmt.Errorf("save change: %w", err)
 	}
 	crashpoint.Reach("client.move.after-save")
-	if p.hasSaved = true; !isInBurst {
+	if p.hasSaved, p.savedVersion = true, saved.Version; !isInBurst {
 		p.firstVersion = saved.Version
 	}
 	return result, nil

@@ -115,6 +115,20 @@ func GetCredentials(mailbox store.Mailbox) api.Credentials {
 
 // LoadJSONState returns the zero value if the profile has no state of that name.
 func LoadJSONState[Value any](tx *store.Tx, name string) (value Value, err error) {
+	return loadState(tx, name, decodeJSON[Value])
+}
+
+// LoadSharedJSONState is LoadJSONState for frequent reads. The caller must not modify the result.
+func LoadSharedJSONState[Value any](tx *store.Tx, name string) (value Value, err error) {
+	return loadState(tx, name, func(encoded []byte) (Value, error) { return store.DecodeShared(tx, name, encoded, decodeJSON[Value]) })
+}
+
+func decodeJSON[Value any](encoded []byte) (value Value, err error) {
+	err = json.Unmarshal(encoded, &value)
+	return value, err
+}
+
+func loadState[Value any](tx *store.Tx, name string, decode func([]byte) (Value, error)) (value Value, err error) {
 	state, found, err := tx.GetState(name)
 	if err != nil || !found {
 		return value, err
@@ -122,8 +136,7 @@ func LoadJSONState[Value any](tx *store.Tx, name string) (value Value, err error
 	if state.Format != 1 {
 		return value, fmt.Errorf("state %s has format %d, expected 1", name, state.Format)
 	}
-	err = json.Unmarshal(state.Value, &value)
-	return value, err
+	return decode(state.Value)
 }
 
 // SaveJSONState stores a value as a named state.

@@ -98,6 +98,14 @@ func New(options types.Options) *Profile {
 // maxTunneledUploadBytes suffices for about 500 contacts, and delays mail by 5 s at 100 kbit/s.
 const maxTunneledUploadBytes = 64 << 10
 
+type asyncRouteKey struct{}
+
+// WithAsyncRoute returns a context whose requests do not delay later ones on the same IMAP connection.
+// Each costs the relay a goroutine.
+func WithAsyncRoute(ctx context.Context) context.Context {
+	return context.WithValue(ctx, asyncRouteKey{}, true)
+}
+
 // selectRoute tunnels the frequent requests, none of which is a long poll.
 func selectRoute(request *http.Request) fetch.Route {
 	path := request.URL.Path
@@ -105,7 +113,7 @@ func selectRoute(request *http.Request) fetch.Route {
 	switch {
 	case api.IsLocalRead(request):
 		return fetch.RouteOrdered
-	case path == api.PathRecordExchange, path == api.PathDeliveries,
+	case path == api.PathRecordExchange, path == api.PathDeliveries, request.Context().Value(asyncRouteKey{}) != nil,
 		path == api.PathUploads && request.Method == http.MethodPut && request.ContentLength <= maxTunneledUploadBytes:
 		return fetch.RouteAsync
 	case path == api.PathUploads && request.Method == http.MethodGet,

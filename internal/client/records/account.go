@@ -40,22 +40,17 @@ type StoredAccount struct {
 // LoadAccount reads the stored account state.
 func LoadAccount(tx *store.Tx) (*StoredAccount, error) {
 	var stored StoredAccount
-	var err error
-	if stored.encodedState, err = tx.RequireState(accountStateName, accountStateFormat); err != nil {
+	shared, encodedState, err := loadSharedState(tx)
+	if err != nil {
 		return nil, err
 	}
-	if stored.encodedProgress, err = tx.RequireState(progressStateName, accountStateFormat); err != nil {
+	stored.State, stored.encodedState = shared.Clone(), encodedState
+	if stored.Progress, stored.encodedProgress, err = loadProgress(tx); err != nil {
 		return nil, err
-	}
-	if stored.State, err = account.Parse(stored.encodedState); err != nil {
-		return nil, err
-	}
-	if err := json.Unmarshal(stored.encodedProgress, &stored.Progress); err != nil {
-		return nil, fmt.Errorf("decode account progress: %w", err)
 	}
 	stored.version, stored.mailboxes = stored.State.Version(), stored.ListMailboxes()
 	stored.stage, stored.reportedStage = stored.GetStage(), getReportedStage(&stored.Account)
-	stored.devices, stored.changes = slices.Clone(stored.State.Devices), slices.Clone(stored.State.Changes)
+	stored.devices, stored.changes = shared.Devices, shared.Changes
 	return &stored, nil
 }
 

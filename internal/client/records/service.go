@@ -1,8 +1,6 @@
 package records
 
 import (
-	"sync/atomic"
-
 	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/profile"
 )
@@ -13,6 +11,5 @@ type Service struct {
 	// HasOutstandingWork, unless nil, reports whether the newest change needs a device whatever the stage of its updates.
 	HasOutstandingWork func(*announce.Account) bool
 
-	absence   absenceCheck
-	lastState atomic.Pointer[parsedState]
+	absence absenceCheck
 }

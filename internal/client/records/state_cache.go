@@ -1,31 +1,41 @@
 package records
 
 import (
-	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
 
 	"example.org/vostok/internal/client/account"
+	"example.org/vostok/internal/client/announce"
 	"example.org/vostok/internal/client/store"
 )
 
-// parsedState is an account state with its stored form.
-type parsedState struct {
-	encoded []byte
-	state   *account.State
+// LoadSharedState returns the account state, which the caller must not modify.
+func LoadSharedState(tx *store.Tx) (*account.State, error) {
+	state, _, err := loadSharedState(tx)
+	return state, err
 }
 
-// LoadSharedState returns the account state, which the caller must not modify. It is for callers
-// that run once per mailbox, and parses the state only if that has changed.
-func (c *Service) LoadSharedState(tx *store.Tx) (*account.State, error) {
+func loadSharedState(tx *store.Tx) (_ *account.State, encoded []byte, _ error) {
 	encoded, err := tx.RequireState(accountStateName, accountStateFormat)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	if last := c.lastState.Load(); last != nil && bytes.Equal(last.encoded, encoded) {
-		return last.state, nil
+	state, err := store.DecodeShared(tx, accountStateName, encoded, account.Parse)
+	return state, encoded, err
+}
+
+// loadProgress returns a value that the caller may modify.
+func loadProgress(tx *store.Tx) (progress announce.Progress, encoded []byte, err error) {
+	if encoded, err = tx.RequireState(progressStateName, accountStateFormat); err != nil {
+		return progress, nil, err
 	}
-	state, err := account.Parse(encoded)
-	if err == nil {
-		c.lastState.Store(&parsedState{encoded, state})
-	}
-	return state, err
+	progress, err = store.DecodeShared(tx, progressStateName, encoded, func(encoded []byte) (decoded announce.Progress, err error) {
+		if err = json.Unmarshal(encoded, &decoded); err != nil {
+			err = fmt.Errorf("decode account progress: %w", err)
+		}
+		return decoded, err
+	})
+	progress.Copies, progress.Locators, progress.Drains = maps.Clone(progress.Copies), maps.Clone(progress.Locators), maps.Clone(progress.Drains)
+	return progress, encoded, err
 }

@@ -69,7 +69,7 @@
 //	    "* XVOSTOK CHANGED KEY...".
 //	XIDENTITY CHALLENGE
 //	    Before the login, answers "* XIDENTITY KEY PROOF": IdentityKey and IdentityProof of
-//	    api.Info, in hexadecimal. A device asks for them if the HTTPS port fails.
+//	    api.Info, in hexadecimal. A device asks for them before it logs in to a removed address.
 //
 // # Batches
 //
