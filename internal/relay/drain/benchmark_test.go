@@ -162,9 +162,14 @@ func (r *largeRelay) moveAway(mover int) error {
 	return r.startDrain(mover)
 }
 
+// startDrain sends 70% of the movers to three relays, and the others to 296.
 func (r *largeRelay) startDrain(mover int) error {
+	relayIndex := mover % 3
+	if mover%10 >= 7 {
+		relayIndex = 3 + mover/10%296
+	}
 	_, err := r.drains.Start(r.b.Context(), buildOwner(mover), api.DrainRequest{
-		Version: 1, ForwardTo: []address.Address{address.Address(fmt.Sprintf("%09x@new%d.test", mover, mover%4))},
+		Version: 1, ForwardTo: []address.Address{address.Address(fmt.Sprintf("%09x@new%d.test", mover, relayIndex))},
 	})
 	return err
 }
