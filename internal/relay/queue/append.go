@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -21,40 +22,64 @@ func (g domainGroup) countSections() int {
 	return (len(g.indexes) + MaxMessageRecipients - 1) / MaxMessageRecipients
 }
 
-// groupByDomain drops a repeated recipient, unless message is sliced.
-func groupByDomain(message envelope.Envelope) []domainGroup {
+// appendBuffers has the temporary data of one Append. A closing relay calls that for each update that it forwards.
+type appendBuffers struct {
+	groups []domainGroup
+	// groupIndexes is by domain, memberships by recipient, and counts by group.
+	groupIndexes                 map[string]int
+	memberships, counts, indexes []int
+	sections                     []section
+	packed                       []byte
+}
+
+var idleAppendBuffers = sync.Pool{New: func() any { return &appendBuffers{groupIndexes: map[string]int{}} }}
+
+// release drops the buffers of a large message, whose map would make each later use slow.
+func (b *appendBuffers) release() {
+	const maxGroupCount = 256
+	if len(b.groups) <= maxGroupCount && len(b.memberships) <= MaxMessageRecipients {
+		clear(b.groups)
+		clear(b.groupIndexes)
+		clear(b.sections)
+		idleAppendBuffers.Put(b)
+	}
+}
+
+// groupByDomain drops a repeated recipient, unless message is sliced. The result is valid until release.
+func (b *appendBuffers) groupByDomain(message envelope.Envelope) []domainGroup {
 	var seen map[address.Address]bool
 	if !message.IsSliced() && len(message.Recipients) > 1 {
 		seen = make(map[address.Address]bool, len(message.Recipients))
 	}
 	// The first pass counts, so that all groups can share one array.
-	var groups []domainGroup
-	var counts []int
-	groupIndexes, memberships := make(map[string]int, min(len(message.Recipients), 256)), make([]int, len(message.Recipients))
-	for index, recipient := range message.Recipients {
-		if memberships[index] = -1; seen[recipient] {
+	b.groups, b.counts, b.memberships = b.groups[:0], b.counts[:0], b.memberships[:0]
+	for _, recipient := range message.Recipients {
+		if seen[recipient] {
+			b.memberships = append(b.memberships, -1)
 			continue
 		} else if seen != nil {
 			seen[recipient] = true
 		}
-		groupIndex, found := groupIndexes[recipient.Domain()]
+		domain := recipient.Domain()
+		groupIndex, found := b.groupIndexes[domain]
 		if !found {
-			groupIndex, groups, counts = len(groups), append(groups, domainGroup{domain: recipient.Domain()}), append(counts, 0)
-			groupIndexes[recipient.Domain()] = groupIndex
+			groupIndex, b.groups, b.counts = len(b.groups), append(b.groups, domainGroup{domain: domain}), append(b.counts, 0)
+			b.groupIndexes[domain] = groupIndex
 		}
-		memberships[index] = groupIndex
-		counts[groupIndex]++
+		b.memberships = append(b.memberships, groupIndex)
+		b.counts[groupIndex]++
 	}
-	unused := make([]int, len(message.Recipients))
-	for groupIndex, count := range counts {
-		groups[groupIndex].indexes, unused = unused[:0:count], unused[count:]
+	b.indexes = slices.Grow(b.indexes[:0], len(message.Recipients))
+	unused := b.indexes[:len(message.Recipients)]
+	for groupIndex, count := range b.counts {
+		b.groups[groupIndex].indexes, unused = unused[:0:count], unused[count:]
 	}
-	for index, groupIndex := range memberships {
+	for index, groupIndex := range b.memberships {
 		if groupIndex >= 0 {
-			groups[groupIndex].indexes = append(groups[groupIndex].indexes, index)
+			b.groups[groupIndex].indexes = append(b.groups[groupIndex].indexes, index)
 		}
 	}
-	return groups
+	return b.groups
 }
 
 // Enqueue is Append for mail that the relay itself is charged for.
@@ -68,7 +93,9 @@ func (q *Queue) Enqueue(tx *store.Tx, message envelope.Envelope, origin Origin) 
 // is sliced. Up to MaxMessageRecipients local recipients are delivered in tx, so the
 // handler of the origin may run before Append returns.
 func (q *Queue) Append(tx *store.Tx, message envelope.Envelope, terms Terms) (Ticket, error) {
-	groups := groupByDomain(message)
+	buffers, _ := idleAppendBuffers.Get().(*appendBuffers)
+	defer buffers.release()
+	groups := buffers.groupByDomain(message)
 	var local domainGroup
 	if index := slices.IndexFunc(groups, func(g domainGroup) bool { return g.domain == q.options.Domain }); index >= 0 && groups[index].countSections() == 1 {
 		local = groups[index]
@@ -78,10 +105,14 @@ func (q *Queue) Append(tx *store.Tx, message envelope.Envelope, terms Terms) (Ti
 	// Each entry has the next MaxMessageRecipients of each group. All sections share one buffer.
 	var sectionLists [][]section
 	var domains []byte
-	buffer := make([]byte, 0, message.CountBytes()-int(message.GetSize())+4*len(message.Recipients))
+	buffers.packed = slices.Grow(buffers.packed[:0], message.CountBytes()-int(message.GetSize())+4*len(message.Recipients))
+	buffers.sections = slices.Grow(buffers.sections[:0], len(groups))[:len(groups)]
+	buffer := buffers.packed
 	for _, group := range groups {
 		for entryIndex := range group.countSections() {
-			if entryIndex == len(sectionLists) {
+			if len(sectionLists) == 0 {
+				sectionLists = append(sectionLists, buffers.sections[:0])
+			} else if entryIndex == len(sectionLists) {
 				sectionLists = append(sectionLists, make([]section, 0, len(groups)))
 			}
 			indexes := group.indexes[entryIndex*MaxMessageRecipients:]
