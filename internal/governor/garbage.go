@@ -36,6 +36,7 @@ const (
 func limitGarbage(ctx context.Context) {
 	defer debug.SetGCPercent(defaultGCPercent)
 	defer updateMemoryLimit(func() { memoryLimits.preferred = math.MaxInt64 })
+	go keepHugePages(ctx)
 	state := garbagePolicy{sampledAt: time.Now()}
 	for current, isRunning := defaultGCPercent, true; isRunning; isRunning = waitForSignal(ctx, notifyAfterCollection()) {
 		liveBytes, scannedBytes := sumMetrics("/gc/heap/live:bytes", "/gc/scan/stack:bytes"), sumMetrics("/gc/scan/total:bytes")
