@@ -99,6 +99,7 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 	if err != nil {
 		return types.ChangeResult{}, err
 	}
+	c.LogFailure(ctx, "renew the pins of the relays", c.renewRelayPins(ctx, ownRelays))
 	saved, err := save(ctx)
 	if err != nil {
 		return types.ChangeResult{}, err
