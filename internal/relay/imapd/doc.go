@@ -17,7 +17,8 @@
 //     relay, would skip stored mail. Its search for new mail returns all messages, except those
 //     that a drain has delivered (catch_up.go).
 //   - Without linked devices, a download counts as fetched once the client sets \Seen or \Deleted.
-//     For Delta Chat, which pipelines nothing, any later command other than FETCH is enough.
+//     For Delta Chat, which pipelines nothing, any later command other than FETCH is enough. The
+//     operator's counts also take the \Seen of a FETCH, once such a command has followed its response.
 //   - EXPUNGE and CLOSE keep a message that a linked device lacks.
 //   - IDLE reports chat at once. Repeated updates wake a device after 2 s, 8 s and then every
 //     32 s, until two minutes pass without any. Chat and commands bring waiting updates and

@@ -278,6 +278,10 @@ func (s *session) writeMessage(message entry, items []fetchItem) error {
 	if !s.selection.hasDevices && message.NeedsFetchRecord() && len(s.sentUIDs) < maxSentUIDs && slices.ContainsFunc(items, fetchItem.isWholeMessage) {
 		s.sentUIDs = append(s.sentUIDs, message.UID)
 	}
+	isSeenWhole := func(item fetchItem) bool { return item.setsSeen && item.isWholeMessage() }
+	if !s.selection.hasDevices && !s.selection.isReadOnly && len(s.seenUIDs) < maxSentUIDs && slices.ContainsFunc(items, isSeenWhole) {
+		s.seenUIDs = append(s.seenUIDs, message.UID)
+	}
 	if slices.ContainsFunc(items, func(item fetchItem) bool { return item.coversMessage(message) }) {
 		s.recordDownload(message)
 	}
@@ -289,6 +293,14 @@ func (s *session) confirmDownloads() {
 	if len(s.sentUIDs) > 0 {
 		s.Mailboxes.RecordFetch(s.owner, s.sentUIDs)
 		s.sentUIDs = nil
+	}
+}
+
+// confirmSeenFlags follows a command that has arrived after all earlier responses were sent. After an error, the messages stay unfetched.
+func (s *session) confirmSeenFlags() {
+	if uids := s.seenUIDs; len(uids) > 0 {
+		s.seenUIDs = nil
+		_ = s.Store.Update(s.ctx, func(tx *store.Tx) error { return s.Mailboxes.ConfirmSeen(tx, s.owner, uids) })
 	}
 }
 

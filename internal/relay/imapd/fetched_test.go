@@ -2,6 +2,7 @@ package imapd_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"sync"
 	"testing"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -65,13 +65,17 @@ func TestFurtherFetchConfirmsNoDownload(t *testing.T) {
 	require.Equal(t, []bool{false, false}, s.listFetched(3))
 }
 
-// RFC 3501 section 6.4.5 makes the FETCH set \Seen, which the operator's status takes for a download.
-func TestKnownIssueSeenFlagOfAnUnreadFetchCountsInTheStatus(t *testing.T) {
-	s := startServer(t, 2)
-	c := s.connect(loginCommand, "SELECT INBOX")
-	_, err := io.WriteString(c.conn, "a UID FETCH 1 BODY[]\r\n")
-	require.NoError(t, err)
-	_, err = c.reader.Peek(1) // The server has set the flag.
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, !s.listFetched(2)[0], "a message that the client has not read counts as fetched")
+// RFC 3501 section 6.4.5 makes the FETCH set \Seen before the client has the message.
+func TestSeenFlagOfAFetchCountsOnlyAfterTheNextCommand(t *testing.T) {
+	s := startServer(t, 5)
+	for _, commands := range []string{"a UID FETCH 1 BODY[]\r\n", "a UID FETCH 2 BODY[]\r\nb LOGOUT\r\n"} {
+		c := s.connect(loginCommand, "SELECT INBOX")
+		_, err := io.WriteString(c.conn, commands)
+		require.NoError(t, errors.Join(err, c.conn.CloseWrite()))
+		_, _ = io.Copy(io.Discard, c.reader) // It returns once the session has ended.
+	}
+	s.connect(loginCommand, "SELECT INBOX", "UID FETCH 3 BODY[]", "UID FETCH 4 BODY[]<0.1>", "NOOP")
+	require.Equal(t, []bool{false, false, true, false}, s.listFetched(5))
+	s.connect(loginCommand, "SELECT INBOX", "UID FETCH 1 BODY[]", `UID STORE 2 +FLAGS (\Seen)`)
+	require.Equal(t, []bool{true, true, true, false}, s.listFetched(5))
 }

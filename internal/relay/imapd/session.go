@@ -67,6 +67,8 @@ type session struct {
 	rowCount int
 	// sentUIDs has the unfetched messages that were sent whole, and may not have arrived yet.
 	sentUIDs []uint32
+	// seenUIDs has those for which the FETCH has set \Seen.
+	seenUIDs []uint32
 	// isAwaitingSelection is set from a SELECT of an account that a move link has created until confirmSelection.
 	isAwaitingSelection bool
 	// isDeltaChat is set if the client has given that name in ID, and followsSelection if the previous command gave UIDNEXT.
@@ -232,6 +234,9 @@ func (s *session) runCommand(isPipelined bool) {
 	// Delta Chat reads each response before its next command. Any other client may have sent that first.
 	if s.isDeltaChat && !isPipelined && name != "FETCH" && c.err == nil {
 		s.confirmDownloads()
+	}
+	if !isPipelined && name != "FETCH" && c.err == nil {
+		s.confirmSeenFlags()
 	}
 	if !isPipelined && s.isAwaitingSelection {
 		s.confirmSelection()

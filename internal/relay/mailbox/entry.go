@@ -34,6 +34,7 @@ const (
 	// bitHasAliasIDs means that the entry ends with a count and further IDs.
 	bitHasAliasIDs
 	bitLost
+	bitSeenUnconfirmed
 	flagsMask = bitUpdate - 1
 )
 
@@ -75,6 +76,8 @@ type Message struct {
 	isLocalOnly bool
 	// isFetched is set, in a mailbox without linked devices, when the IDs join the fetched index.
 	isFetched bool
+	// isSeenUnconfirmed means that only a FETCH has set FlagSeen, and the client may not have read its response.
+	isSeenUnconfirmed bool
 	// storedAt is Received on the expiry clock, to the second.
 	storedAt time.Time
 	// blob has the message or, unless it is zero, the payload of a slice.
@@ -153,7 +156,8 @@ func (m *Message) getNumbers() entryNumbers {
 		fieldUID: int64(m.UID), fieldSize: m.Size, fieldReceived: max(receivedAt, 0), fieldClockOffset: m.storedAt.Unix() - max(m.Received.Unix(), 0),
 		fieldBits: int64(m.Flags) | packBit(m.Class == envelope.Update, bitUpdate) | packBit(m.IsForwarded, bitForwarded) |
 			packBit(m.isLocalOnly, bitLocalOnly) | packBit(hasText, bitHasText) | packBit(m.isFetched, bitFetched) |
-			packBit(!m.DeliveryID.IsZero(), bitHasDeliveryID) | packBit(len(m.aliasIDs) > 0, bitHasAliasIDs) | packBit(m.isLost, bitLost),
+			packBit(!m.DeliveryID.IsZero(), bitHasDeliveryID) | packBit(len(m.aliasIDs) > 0, bitHasAliasIDs) | packBit(m.isLost, bitLost) |
+			packBit(m.isSeenUnconfirmed, bitSeenUnconfirmed),
 		fieldDeliveryID: int64(encodeID(m.DeliveryID)),
 		fieldBlob:       int64(m.blob), fieldPack: int64(m.pack.id), fieldOffset: int64(m.pack.offset), fieldSenderLength: int64(m.pack.senderLength),
 		fieldKeyPacketsLength: int64(m.pack.keyPacketsLength), fieldGapLength: int64(m.pack.gapLength),
@@ -165,7 +169,7 @@ func (n *entryNumbers) buildMessage(owner address.Address) Message {
 	m := Message{
 		UID: uint32(n[fieldUID]), Size: n[fieldSize], Flags: Flags(n[fieldBits] & flagsMask), IsForwarded: n[fieldBits]&bitForwarded != 0,
 		isLocalOnly: n[fieldBits]&bitLocalOnly != 0, isFetched: n[fieldBits]&bitFetched != 0, owner: owner, blob: store.BlobID(n[fieldBlob]),
-		DeliveryID: decodeID(uint64(n[fieldDeliveryID])), isLost: n[fieldBits]&bitLost != 0,
+		DeliveryID: decodeID(uint64(n[fieldDeliveryID])), isLost: n[fieldBits]&bitLost != 0, isSeenUnconfirmed: n[fieldBits]&bitSeenUnconfirmed != 0,
 		pack: packLocation{
 			id: store.BlobID(n[fieldPack]), offset: uint32(n[fieldOffset]), senderLength: uint32(n[fieldSenderLength]),
 			keyPacketsLength: uint32(n[fieldKeyPacketsLength]), gapLength: uint32(n[fieldGapLength]),

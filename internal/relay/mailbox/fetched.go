@@ -33,7 +33,9 @@ func (m Message) NeedsFetchRecord() bool {
 const acknowledgingFlags = FlagSeen | FlagDeleted
 
 // isAcknowledged reports whether a client has set a flag that shows that it needs no copy.
-func (m *Message) isAcknowledged() bool { return m.Flags&acknowledgingFlags != 0 }
+func (m *Message) isAcknowledged() bool {
+	return m.Flags&FlagDeleted != 0 || m.Flags&FlagSeen != 0 && (!m.isSeenUnconfirmed || m.isFetched)
+}
 
 // scanUnacknowledged visits the chat and the updates that a linked device lacks or, without one,
 // that no client has marked as seen or deleted.

@@ -74,6 +74,7 @@ func (s *Service) UpdateFlags(tx *store.Tx, owner address.Address, uid uint32, c
 func (s *Service) UpdateFlagsOfAll(tx *store.Tx, owner address.Address, uids []uint32, cleared, set Flags, report func(uid uint32, flags Flags)) error {
 	return s.editClientState(tx, owner, uids, func(message *Message) (isFetched bool) {
 		message.Flags = message.Flags&^cleared | set&flagsMask
+		message.isSeenUnconfirmed = message.isSeenUnconfirmed && (cleared|set)&FlagSeen == 0
 		report(message.UID, message.Flags)
 		return set&acknowledgingFlags != 0
 	})
@@ -83,8 +84,17 @@ func (s *Service) UpdateFlagsOfAll(tx *store.Tx, owner address.Address, uids []u
 // the messages, which therefore do not count as fetched.
 func (s *Service) SetSeenBeforeFetch(tx *store.Tx, owner address.Address, uids []uint32, report func(uid uint32, flags Flags)) error {
 	return s.editClientState(tx, owner, uids, func(message *Message) (isFetched bool) {
+		message.isSeenUnconfirmed = message.isSeenUnconfirmed || message.Flags&FlagSeen == 0
 		message.Flags |= FlagSeen
 		report(message.UID, message.Flags)
+		return false
+	})
+}
+
+// ConfirmSeen lets the flag of SetSeenBeforeFetch count, for the operator, as a download. It adds no ID to the fetched index.
+func (s *Service) ConfirmSeen(tx *store.Tx, owner address.Address, uids []uint32) error {
+	return s.editClientState(tx, owner, uids, func(message *Message) (isFetched bool) {
+		message.isSeenUnconfirmed = false
 		return false
 	})
 }
@@ -176,14 +186,14 @@ func editMessages(tx *store.Tx, current handle, uids []uint32, edit editFunc) (e
 
 // mutableState is what an editFunc can change. Alias IDs are only appended or cleared.
 type mutableState struct {
-	flags             Flags
-	isFetched, isLost bool
-	deliveryID        api.DeliveryID
-	aliasCount        int
+	flags                                Flags
+	isFetched, isLost, isSeenUnconfirmed bool
+	deliveryID                           api.DeliveryID
+	aliasCount                           int
 }
 
 func (m *Message) getMutableState() mutableState {
-	return mutableState{m.Flags, m.isFetched, m.isLost, m.DeliveryID, len(m.aliasIDs)}
+	return mutableState{m.Flags, m.isFetched, m.isLost, m.isSeenUnconfirmed, m.DeliveryID, len(m.aliasIDs)}
 }
 
 // editRun rewrites a run if edit changes or deletes any of its messages.
