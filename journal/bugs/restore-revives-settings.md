@@ -13,3 +13,7 @@ itself minimal, and until one has answered it retires no address and creates no 
 **Test.** `TestRestoredRelayRecoversItsSettings`, `TestRestoredRelayRecoversALaterNotice`, `TestRestoredRelayFollowsALostSubscription`, `TestRestoredRelayNeitherClosesNorRetiresBeforeAWitnessHasAnswered`.
 
 **Cost.** Three record writes per change. The blocks and the invitations are one record each, which limits their copies to about 5,000 domains and 2,500 invitations.
+
+**Later.** A review found that one block or invitation, made before any witness had answered, replaced the whole lost list. Until that answer the store now only notes the
+changed keys, and then merges them with the copy. A use of an invitation does not prevail, or it would undo a lost revocation. The copy of such a change waits for the answer
+(`TestBlocksThatChangeBeforeAWitnessAnswersAreMergedWithTheLostOnes`). A witness that answers later, with a newer list than the first, is still overruled.

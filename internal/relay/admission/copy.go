@@ -22,7 +22,7 @@ func (g *Gate) KeepCopies(copies *witness.Copies) {
 		tx.SetUint(store.NewKey(tableSignUpMode), row.ReadUint())
 		return row.Finish()
 	})
-	copies.RegisterSetting(invitationsCopyName, applyInvitationsCopy)
+	copies.RegisterSet(invitationsCopyName, witness.Set{Encode: encodeInvitationsCopy, Apply: applyInvitationsCopy})
 }
 
 func (g *Gate) saveSignUpMode(tx *store.Tx, modeIndex uint64) error {
@@ -30,26 +30,30 @@ func (g *Gate) saveSignUpMode(tx *store.Tx, modeIndex uint64) error {
 	return g.copies.Put(tx, signUpModeCopyName, store.NewEncoder(copyVersion).PutUint(modeIndex).Bytes())
 }
 
-// putInvitationsCopy follows a change of an invitation. The copy has the table's keys and rows.
-func (g *Gate) putInvitationsCopy(tx *store.Tx) error {
+// encodeInvitationsCopy returns the table's keys and rows.
+func encodeInvitationsCopy(reader store.Reader) ([]byte, error) {
 	table, rows, rowCount := store.NewKey(tableInvitations), store.NewEncoder(copyVersion), uint64(0)
-	err := tx.Scan(table, table.End(), func(key, value []byte) (bool, error) {
+	err := reader.Scan(table, table.End(), func(key, value []byte) (bool, error) {
 		rows.PutBytes(key[len(table):]).PutBytes(value)
 		rowCount++
 		return true, nil
 	})
-	return errors.Join(err, g.copies.Put(tx, invitationsCopyName, store.NewEncoder(copyVersion).PutUint(rowCount).PutBytes(rows.Bytes()).Bytes()))
+	return store.NewEncoder(copyVersion).PutUint(rowCount).PutBytes(rows.Bytes()).Bytes(), err
 }
 
-func applyInvitationsCopy(tx *store.Tx, value []byte) error {
+func applyInvitationsCopy(tx *store.Tx, value []byte, changedKeys []string) error {
 	table, fields := store.NewKey(tableInvitations), store.NewDecoder(value, copyVersion)
 	err := tx.Scan(table, table.End(), func(key, _ []byte) (bool, error) {
-		tx.Delete(slices.Clone(key))
+		if !slices.Contains(changedKeys, string(key)) {
+			tx.Delete(slices.Clone(key))
+		}
 		return true, nil
 	})
 	rowCount, rows := fields.ReadUint(), store.NewDecoder(fields.ReadBytes(), copyVersion)
 	for range rowCount {
-		tx.Set(slices.Concat(table, rows.ReadBytes()), rows.ReadBytes())
+		if key, row := slices.Concat(table, rows.ReadBytes()), rows.ReadBytes(); !slices.Contains(changedKeys, string(key)) {
+			tx.Set(key, row)
+		}
 	}
 	return errors.Join(err, fields.Finish(), rows.Finish())
 }

@@ -186,7 +186,7 @@ func (g *Gate) CreateInvitation(ctx context.Context, invitation Invitation) (tok
 			return true, err
 		})
 		putInvitation(tx, buildInvitationKey(token), invitation)
-		return errors.Join(err, g.putInvitationsCopy(tx))
+		return errors.Join(err, g.copies.PutSet(tx, invitationsCopyName, string(buildInvitationKey(token))))
 	})
 }
 
@@ -198,7 +198,7 @@ func (g *Gate) RevokeInvitation(ctx context.Context, token string) error {
 			return errors.New("the invitation is unknown or used up")
 		}
 		tx.Delete(buildInvitationKey(token))
-		return errors.Join(err, g.putInvitationsCopy(tx))
+		return errors.Join(err, g.copies.PutSet(tx, invitationsCopyName, string(buildInvitationKey(token))))
 	})
 }
 
@@ -219,6 +219,9 @@ func (g *Gate) useInvitation(ctx context.Context) error {
 		}
 		invitation.RemainingUses--
 		putInvitation(tx, key, invitation)
-		return g.putInvitationsCopy(tx)
+		if invitation.RemainingUses > 0 { // This use must not undo a revocation that a restore has lost.
+			return g.copies.PutSet(tx, invitationsCopyName)
+		}
+		return g.copies.PutSet(tx, invitationsCopyName, string(key))
 	})
 }

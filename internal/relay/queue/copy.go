@@ -13,7 +13,7 @@ const blocksCopyName, blocksCopyVersion = "blocked domains", 1
 // KeepCopies puts each later list of blocked domains in copies. Call it before the first transaction.
 func (q *Queue) KeepCopies(copies *witness.Copies) {
 	q.copies = copies
-	copies.RegisterSetting(blocksCopyName, q.applyBlocksCopy)
+	copies.RegisterSet(blocksCopyName, witness.Set{Encode: encodeBlocksCopy, Apply: q.applyBlocksCopy})
 }
 
 func listStoredBlocks(reader store.Reader) (domains []string, _ error) {
@@ -24,16 +24,16 @@ func listStoredBlocks(reader store.Reader) (domains []string, _ error) {
 	return domains, err
 }
 
-func (q *Queue) putBlocksCopy(tx *store.Tx) error {
-	domains, err := listStoredBlocks(tx)
+func encodeBlocksCopy(reader store.Reader) ([]byte, error) {
+	domains, err := listStoredBlocks(reader)
 	row := store.NewEncoder(blocksCopyVersion).PutUint(uint64(len(domains)))
 	for _, domain := range domains {
 		row.PutString(domain)
 	}
-	return errors.Join(err, q.copies.Put(tx, blocksCopyName, row.Bytes()))
+	return row.Bytes(), err
 }
 
-func (q *Queue) applyBlocksCopy(tx *store.Tx, value []byte) error {
+func (q *Queue) applyBlocksCopy(tx *store.Tx, value []byte, changedDomains []string) error {
 	row := store.NewDecoder(value, blocksCopyVersion)
 	var expected []string
 	for range row.ReadCount() {
@@ -44,7 +44,7 @@ func (q *Queue) applyBlocksCopy(tx *store.Tx, value []byte) error {
 		return err
 	}
 	for _, domain := range slices.Concat(stored, expected) {
-		if isBlocked := slices.Contains(expected, domain); isBlocked != slices.Contains(stored, domain) {
+		if isBlocked := slices.Contains(expected, domain); isBlocked != slices.Contains(stored, domain) && !slices.Contains(changedDomains, domain) {
 			q.saveBlock(tx, domain, isBlocked)
 		}
 	}

@@ -49,7 +49,7 @@ func (q *Queue) SetBlocked(ctx context.Context, domain string, isBlocked bool) e
 	}
 	err := q.options.Store.Update(ctx, func(tx *store.Tx) error {
 		q.saveBlock(tx, domain, isBlocked)
-		return q.putBlocksCopy(tx)
+		return q.copies.PutSet(tx, blocksCopyName, domain)
 	})
 	if err == nil && isBlocked {
 		_, err = q.purgeRetries(ctx, q.IsBlocked, envelope.NewResult(550, "5.7.1 "+reasonBlocked))

@@ -33,6 +33,7 @@ type CopyOptions struct {
 type Copies struct {
 	options      CopyOptions
 	settings     []setting
+	sets         map[string]Set
 	accountKinds []accountKind
 	seals        sealCache
 
@@ -41,6 +42,8 @@ type Copies struct {
 	// searched is closed after the first search for witnesses, and scanned after the first attempt at a scan.
 	searched, scanned chan struct{}
 
+	// mayHaveDeferredSets belongs to Load, and then to the goroutine of runRecovery.
+	mayHaveDeferredSets bool
 	// adoptedName belongs to the transaction that is running. It names the copy that is being applied.
 	adoptedName string
 

@@ -65,7 +65,8 @@ func (c *Copies) CountPending(reader store.Reader) (int, error) {
 	writtenRevision := c.writtenRevision
 	c.mutex.Unlock()
 	entries, err := listOutbox(reader, writtenRevision, math.MaxInt)
-	return len(entries), err
+	deferredCount, deferredErr := c.countDeferredSets(reader)
+	return len(entries) + deferredCount, errors.Join(err, deferredErr)
 }
 
 // cursor is the progress of one witness through the outbox.

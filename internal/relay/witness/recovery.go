@@ -43,8 +43,10 @@ func readLoss(ctx context.Context, database *store.Store) (lost loss, _ error) {
 func (c *Copies) Load(ctx context.Context, timeout time.Duration) error {
 	var isOutdated bool
 	err := c.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
+		deferredCount, countErr := c.countDeferredSets(reader)
+		c.mayHaveDeferredSets = deferredCount > 0
 		_, isOutdated, err = reader.Get(buildOutdatedKey())
-		return err
+		return errors.Join(countErr, err)
 	})
 	if isOutdated {
 		err = c.options.Store.Update(ctx, func(tx *store.Tx) error {
@@ -61,7 +63,7 @@ func (c *Copies) Load(ctx context.Context, timeout time.Duration) error {
 	if err := errors.Join(err, lossErr); err != nil || !lost.needsScan() {
 		return err
 	}
-	c.checkedAccounts, c.hasUnreadSettings = map[address.Address]bool{}, true
+	c.checkedAccounts, c.hasUnreadSettings, c.mayHaveDeferredSets = map[address.Address]bool{}, true, true
 	readCtx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	copies, silent := c.readSettings(readCtx, lost.listSources())
@@ -174,6 +176,7 @@ func (c *Copies) runRecovery(ctx context.Context) {
 		if finishSearch(); err == nil {
 			lost, err = r.scanSources(ctx, lost)
 		}
+		err = errors.Join(err, c.putDeferredSets(ctx))
 		if finishScan(); err != nil && ctx.Err() == nil {
 			c.options.Logger.Warn("cannot recover all that the witnesses have; the relay tries again", "error", err)
 		}
