@@ -25,6 +25,9 @@ const (
 	// nextHostDelay applies instead before a less preferred mail host (RFC 5321,
 	// section 5.1).
 	nextHostDelay = 5 * time.Second
+	// overloadGrace is how long the attempts in progress continue after another has met an overload. A relay
+	// refuses a client's second connection first, and may be about to serve the other.
+	overloadGrace = 2 * time.Second
 )
 
 // LeaderProtocol is an ALPN identifier that no server selects. A client that offers it has
@@ -116,7 +119,7 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 		running.Go(func() {
 			stack.Grow()
 			defer close(current.finished)
-			if current.isRedundant(&openCount) || current.previous != nil && ctx.Err() != nil {
+			if current.isRedundant(&openCount) || current.previous != nil && (ctx.Err() != nil || isOverloaded.Load()) {
 				return
 			}
 			openCount.Add(1)
@@ -125,9 +128,8 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 			if current.err = err; current.previous != nil {
 				current.previous.err = nil // It may only mean that the node is a follower.
 			}
-			if service.HasImplicitTLS() && isOverloadAlert(err) {
-				isOverloaded.Store(true)
-				cancel()
+			if service.HasImplicitTLS() && isOverloadAlert(err) && !isOverloaded.Swap(true) {
+				time.AfterFunc(overloadGrace, cancel)
 			}
 			if err != nil {
 				return
@@ -145,7 +147,7 @@ func connect[T any](ctx context.Context, n *Network, domain string, service Serv
 		if !current.waitUntilFinished(ctx, delay) && current.hasConnected.Load() {
 			current.waitUntilFinished(ctx, handshakeDelay)
 		}
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || isOverloaded.Load() {
 			break
 		}
 	}

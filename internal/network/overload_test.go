@@ -47,3 +47,23 @@ func TestOverloadAlertEndsTheSearchForOtherNodesAndPorts(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadAlertOnASecondConnectionLetsTheFirstFinish(t *testing.T) {
+	for firstDuration, expected := range map[time.Duration]error{overloadGrace: nil, time.Hour: ErrOverloaded} {
+		synctest.Test(t, func(t *testing.T) {
+			relays, node := Public(PublicOptions{}), Node{Host: "10.0.0.1", IMAPPort: 993}
+			relays.resolver = staticResolver{nodes: map[string][]Node{"relay.test": {node, node, node}}}
+			var attemptCount atomic.Int32
+			_, _, err := connect(t.Context(), relays, "relay.test", IMAP, false, func(ctx context.Context, _ *attempt) (bool, net.Conn, error) {
+				if attemptCount.Add(1) > 1 {
+					return false, nil, &net.OpError{Op: "remote error", Err: overloadAlert}
+				}
+				waitFor(ctx, firstDuration)
+				return true, nil, ctx.Err()
+			})
+			if !errors.Is(err, expected) || attemptCount.Load() != 2 {
+				t.Errorf("a first handshake of %v gives %v after %d attempts, expected %v after 2", firstDuration, err, attemptCount.Load(), expected)
+			}
+		})
+	}
+}

@@ -174,9 +174,8 @@ func (r *leaderKillRun) startChatPairs(ctx context.Context, workers *sync.WaitGr
 	for index := range pairs {
 		pair := &pairs[index]
 		for side, relayIndex := range []int{0, 1 + index%(killRelayCount-2)} {
-			relays, err := client.LoadNetwork(r.processes.NetworkFile())
-			require.NoError(r.b, err)
-			pair[side], err = client.Create(ctx, r.b.TempDir(), r.relays.Domains()[relayIndex], client.Options{Network: relays, SingleAddress: true, OnEvent: r.recordArrival})
+			var err error
+			pair[side], err = client.Create(ctx, r.b.TempDir(), r.relays.Domains()[relayIndex], client.Options{Network: r.newClient(), SingleAddress: true, OnEvent: r.recordArrival})
 			require.NoError(r.b, err)
 			r.b.Cleanup(func() { require.NoError(r.b, pair[side].Close()) })
 		}

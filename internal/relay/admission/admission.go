@@ -58,6 +58,8 @@ type Gate struct {
 	failedLogins  *ratelimit.Limiter[budget.Owner]
 	uploads       *budget.Budget
 	processors    processorQueue
+	// startedAt is in real time.
+	startedAt time.Time
 	// The lanes of processors: for the connections that have logged in, and for handshakes by port.
 	handshakes     [network.SubmissionSTARTTLS + 1]lane
 	linkHandshakes lane
@@ -81,7 +83,7 @@ type Gate struct {
 // New returns a Gate for the accounts in database. memory may be nil.
 func New(database *store.Store, timeSource *clock.Clock, memory *budget.Budget, limits Limits) *Gate {
 	gate := &Gate{
-		store: database, clock: timeSource, memory: memory, uploads: budget.New(uploadSlots),
+		store: database, clock: timeSource, memory: memory, uploads: budget.New(uploadSlots), startedAt: time.Now(),
 		computations: newProcessorBudget(), work: ratelimit.New[budget.Owner](timeSource, workBurst, workPeriod),
 		freeWork:      ratelimit.New[budget.Owner](timeSource, freeWorkBurst, workPeriod),
 		sharedWork:    ratelimit.New[struct{}](timeSource, processorCount*sharedWorkRate, time.Second),

@@ -59,8 +59,10 @@
 // Once a port's handshakes have waited for 1 s without a break, only the newest 128 stay, one
 // per client first. The others get the overload alert, a TLS access_denied in reply to the
 // ClientHello, which costs no cryptography. Accepting is paced too, so the kernel drops the
-// rest of a storm. After the alert, a Vostok device or relay tries no other node or port. It
-// connects again after 2 to 4 s, and after further alerts with a backoff of up to a minute.
+// rest of a storm. Nobody gets the alert in the 5 s after a start or an election, when all
+// devices connect. After the alert, a Vostok device or relay tries no other node or port, but
+// gives a handshake in progress 2 s more. It connects again after 2 to 4 s, and after further
+// alerts with a backoff of up to a minute.
 //
 // While over 256 chat messages wait for one reachable relay, each account adds one per round.
 // The reply to its next is delayed, by at most 4 s.

@@ -82,12 +82,16 @@ func TestStandingQueueRefusesTheOldestHandshakesOfTheBusiestClientFirst(t *testi
 			t.Errorf("a burst had %d refusals, expected none", len(refused))
 		}
 		time.Sleep(2 * maxBurstDuration)
+		if startHandshake(flooder); len(refused) > 0 {
+			t.Errorf("the burst after the start had %d refusals, expected none", len(refused))
+		}
+		time.Sleep(startBurstDuration)
 		startHandshake("192.0.2.3")
 		resume()
 		handshakes.Wait()
 		slices.Sort(refused)
-		if expected := append(slices.Repeat([]string{flooder}, 999), "198.51.100.0"); !slices.Equal(refused, expected) {
-			t.Errorf("%d handshakes of %v were refused, expected 999 of %s and the oldest other", len(refused), slices.Compact(refused), flooder)
+		if expected := append(slices.Repeat([]string{flooder}, 1000), "198.51.100.0"); !slices.Equal(refused, expected) {
+			t.Errorf("%d handshakes of %v were refused, expected 1000 of %s and the oldest other", len(refused), slices.Compact(refused), flooder)
 		}
 	})
 }

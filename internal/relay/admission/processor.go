@@ -21,6 +21,9 @@ const (
 	// A lane that has had waiters for maxBurstDuration keeps only maxStandingHandshakes. Those are served
 	// before their clients try other nodes or give up.
 	maxBurstDuration, maxStandingHandshakes = time.Second, 128
+	// All of a relay's devices and links connect after its start or an election. That burst ends by itself, and
+	// a refusal would delay each by a backoff, so nothing is refused for startBurstDuration.
+	startBurstDuration = 5 * time.Second
 	// A turn serves one handshake, or a few inputs. The first firstInputCount inputs of a connection count
 	// for little, so that the work of admitted connections is done before more are admitted.
 	turnCost, inputCost, firstInputCost, firstInputCount = 16, 4, 1, 16
@@ -150,7 +153,8 @@ func (l *lane) addHandshake(from *connection) *waiter {
 	}
 	added := l.addWaiter(from, turnCost, !l.priorityClients[from.origin.client])
 	l.priorityClients[from.origin.client] = true
-	for l.countWaiters() > maxStandingHandshakes && added.arrivedAt.Sub(l.busySince) > maxBurstDuration {
+	isBurst := added.arrivedAt.Sub(l.busySince) <= maxBurstDuration || added.arrivedAt.Sub(from.gate.startedAt) <= startBurstDuration
+	for l.countWaiters() > maxStandingHandshakes && !isBurst {
 		l.takeWaiter(&l.backlog, &l.priority).decision <- false
 	}
 	return added
