@@ -26,6 +26,8 @@ const (
 	maxIndexedMailboxes = 2048
 	// readerGracePeriod keeps indexed rows in memory for the readers of an earlier state.
 	readerGracePeriod = 2 * time.Second
+	// startDelay leaves the transactions and processors to the devices that connect after a start or an election.
+	startDelay = 5 * time.Second
 
 	backgroundOwner store.Owner = "task:mailboxes"
 )
@@ -37,6 +39,12 @@ var (
 
 // runIndexer keeps the journal within its limits until ctx is done.
 func (s *Service) runIndexer(ctx context.Context) {
+	if s.journal.measure() > 0 {
+		select {
+		case <-time.After(startDelay):
+		case <-ctx.Done():
+		}
+	}
 	for s.waitUntilIndexingIsDue(ctx) {
 		if err := s.IndexJournal(ctx); err != nil {
 			s.logError(ctx, "cannot index the journal", err)
