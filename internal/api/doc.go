@@ -76,11 +76,11 @@
 //
 // Repeating a stored version adds the recipients that are neither held, skipped nor delivered,
 // keeps the greater release record, and can shorten the hold. An upload with a contact's new
-// address has if_stored, and gets a conflict if the holder has gained recipients or has sent
-// since the device's listing.
+// address, or of a device with siblings, has if_stored. It gets a conflict if the holder has
+// gained recipients, has sent, or has stored another skip list since the device's listing.
 //
-// Another holder may still send to that contact's former address. The upload therefore has up
-// to two redirects, for former relays that are reachable and for those that are down. Each has
+// Another holder may still send to that contact's former address. The upload therefore has
+// redirects: one for all former relays that are reachable, and one for each other. Each has
 // two sets of delivery tags, and the holder discards the successors once all of the former tags
 // are delivered. It keeps the latest 64 redirects, with up to 2,048 tags.
 package api

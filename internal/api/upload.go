@@ -68,8 +68,8 @@ type Upload struct {
 	// both records. Each has 32 bytes.
 	ProgressSeed  []byte `json:"progress_seed"`
 	EncryptionKey []byte `json:"encryption_key"`
-	// IfStored, unless nil, makes the request fail with CodeConflict if the version's
-	// counts on the relay differ. Both are 0 if the relay lacks the version.
+	// IfStored, unless nil, makes the request fail with CodeConflict if the version's counts on the
+	// relay differ, or if another skip list there outranks Release. Both counts are 0 if the relay lacks the version.
 	IfStored *UploadCounts `json:"if_stored,omitempty"`
 	// Redirects name the recipients that replace an address which another holder may still deliver.
 	Redirects []Redirect `json:"redirects,omitempty"`

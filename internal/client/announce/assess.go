@@ -109,7 +109,14 @@ type pendingContact struct {
 	targets []Target
 	// isHeld means that a holder has some address of the contact.
 	isHeld     bool
-	heldFormer heldAddresses
+	heldFormer []heldAddress
+}
+
+func (c pendingContact) listDeliveryTags() (tags []release.Tag) {
+	for _, target := range c.targets {
+		tags = append(tags, target.getDeliveryTag())
+	}
+	return tags
 }
 
 // holdings is the union of the reports that can be relied on.
@@ -247,7 +254,7 @@ func (e *Evidence) Assess(a *Account, contactIndex *ContactIndex, answers []Answ
 			result.addDecision(a.State, contact, domains)
 		}
 		if targets := e.assessContact(result, &view, contact, all, now); len(targets) > 0 {
-			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded, e.findHeldFormerAddresses(contact, all)})
+			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded, e.findHeldFormerAddresses(a, contact, all)})
 			result.replaceFormerAddresses(contact, targets, e.Delivered, release.MaxTags-len(skip))
 		}
 		result.Contacts = append(result.Contacts, view)
@@ -343,7 +350,7 @@ func (e *Evidence) assessContact(result *Assessment, view *ContactView, contact 
 	// answer may have stored that update, so only its death or its own reply ends the wait.
 	mayArrive := func(target Target) bool {
 		_, hasFailed := all.exceptions[target.Address]
-		return all.maySendTo(target) && !isDelivered(target) && !hasFailed && !all.dead[target.Address.Domain()]
+		return all.maySendTo(target) && !isDelivered(target) && !hasFailed && !all.isDeadFor(target)
 	}
 	index := slices.IndexFunc(contact.former, mayArrive)
 	isNew := func(target Target) bool { return !all.held.Contains(target.getDeliveryTag()) }

@@ -68,7 +68,7 @@
 //     0.
 //   - An earlier burst keeps a contact's former address until the version that replaced it has
 //     begun to deliver. If that address fails during a further hold, the new address is
-//     uploaded under the earlier version, unless a query finds that version there. If the
+//     uploaded under the earlier version with a redirect, unless a query finds that version there. If the
 //     holders of the earlier burst fail, and a query finds neither its update nor a later one,
 //     the further hold ends at once. A holder of the same version that did not get the new
 //     address keeps the former one until a tag that it does not know is delivered, and waits 6

@@ -9,7 +9,6 @@ import (
 	"example.org/vostok/internal/client/ledger"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/release"
-	"example.org/vostok/internal/timing"
 )
 
 // EarlierRedirect uploads, under a version of an earlier burst, the new addresses of contacts whose
@@ -96,7 +95,7 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 	}
 	redirect.Account = &Account{State: earlier.State, Progress: a.Progress}
 	var missing release.TagSet
-	all := earlierHoldings{outages: map[string]time.Duration{}}
+	var all earlierHoldings
 	contacts := slices.DeleteFunc(slices.Clone(assessment.pending), func(contact pendingContact) bool { return reached[contact.Fingerprint] })
 	for _, answer := range answers {
 		if status := answer.findUpload(earlier.Version); status != nil {
@@ -108,7 +107,8 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 		if status == nil || a.State.IsHiddenFrom(answer.Mailbox.Address) {
 			continue
 		}
-		former, successors, awaitsReply := redirect.addFailedFormers(contacts, status, all)
+		redirects := redirectSet{}
+		former, successors, awaitsReply := redirect.addFailedFormers(contacts, status, all, redirects)
 		if isAwaited = isAwaited || awaitsReply; len(former) == 0 {
 			continue
 		}
@@ -116,7 +116,7 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 		step.Mailbox, step.IsStandby, step.Missing, missing = answer.Mailbox, status.IsStandby, successors, missing.Union(successors)
 		step.Skip, step.Replaced, step.Revision = status.Skip.Union(former), status.Replaced.Union(former), status.Revision+1
 		step.IfStored = &api.UploadCounts{RecipientCount: status.RecipientCount, LeaseCount: status.LeaseCount}
-		if len(step.Skip) <= release.MaxTags {
+		if step.Redirects = redirects.listRedirects(); len(step.Skip) <= release.MaxTags {
 			redirect.Plan.Steps = append(redirect.Plan.Steps, step)
 		}
 	}
@@ -126,27 +126,33 @@ func (e *Evidence) PlanEarlierRedirects(a *Account, assessment *Assessment, answ
 
 // earlierHoldings is the union of the holders of one version. They must all get the same redirects.
 type earlierHoldings struct {
-	delivered, inFlight release.TagSet
-	outages             map[string]time.Duration
+	delivered release.TagSet
+	uploads   []*api.UploadStatus
 }
 
 func (h *earlierHoldings) add(status *api.UploadStatus) {
-	if h.delivered = h.delivered.Union(status.Delivered); status.LeaseCount > 0 {
-		h.inFlight = h.inFlight.Union(status.Held.Subtract(status.Unsent))
+	h.delivered, h.uploads = h.delivered.Union(status.Delivered), append(h.uploads, status)
+}
+
+// maySendTo reports whether no holder lists the relay of target as down, or one has a recent attempt.
+func (h earlierHoldings) maySendTo(target Target) bool {
+	domain, isDown := target.Address.Domain(), false
+	for _, status := range h.uploads {
+		if hasRecentAttempt(status, target.Tag, domain) {
+			return true
+		}
+		_, isListed := status.Down[domain]
+		isDown = isDown || isListed
 	}
-	for domain, outage := range status.Down {
-		h.outages[domain] = max(h.outages[domain], time.Duration(outage))
-	}
+	return !isDown
 }
 
 // addFailedFormers selects the contacts of whom status holds only former addresses. It returns those addresses and
-// the current ones if a holder cannot send to them, and otherwise sets isAwaited.
-func (r *EarlierRedirect) addFailedFormers(contacts []pendingContact, status *api.UploadStatus, all earlierHoldings) (former, successors release.TagSet, isAwaited bool) {
+// the current ones if a holder cannot send to them, and otherwise sets isAwaited. A holder that does not
+// answer keeps those addresses, so they also go into redirects.
+func (r *EarlierRedirect) addFailedFormers(contacts []pendingContact, status *api.UploadStatus, all earlierHoldings, redirects redirectSet) (former, successors release.TagSet, isAwaited bool) {
 	isHeld := func(target Target) bool { return status.Held.Contains(target.Tag) }
-	mayArrive := func(target Target) bool {
-		outage, isDown := all.outages[target.Address.Domain()]
-		return isHeld(target) && (!isDown || all.inFlight.Contains(target.Tag) && outage < timing.OutageThreshold)
-	}
+	mayArrive := func(target Target) bool { return isHeld(target) && all.maySendTo(target) }
 	for _, contact := range contacts {
 		switch {
 		case !slices.ContainsFunc(contact.former, isHeld) || slices.ContainsFunc(contact.current, isHeld):
@@ -157,11 +163,10 @@ func (r *EarlierRedirect) addFailedFormers(contacts []pendingContact, status *ap
 			for _, target := range contact.former {
 				if former = append(former, target.Tag); isHeld(target) {
 					r.contacts = append(r.contacts, replacedContact{contact.taggedContact, target})
+					redirects.add(heldAddress{target.Tag, target.Address.Domain()}, contact.listDeliveryTags())
 				}
 			}
-			for _, target := range contact.targets {
-				successors = append(successors, target.getDeliveryTag())
-			}
+			successors = append(successors, contact.listDeliveryTags()...)
 		}
 	}
 	return release.NewTagSet(former), release.NewTagSet(successors), isAwaited

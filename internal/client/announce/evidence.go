@@ -35,6 +35,8 @@ type Evidence struct {
 	// summary has shown. Offered has those that a holder has held.
 	Delivered release.TagSet `json:"delivered,omitempty"`
 	Offered   release.TagSet `json:"offered,omitempty"`
+	// HeldAt is the latest time at which a holder still listed an address that has since been delivered.
+	HeldAt time.Time `json:"held_at,omitzero"`
 	// Absent has those of Delivered that a query has found absent.
 	Absent release.TagSet `json:"absent,omitempty"`
 	// Deliveries and Closed have the contacts who have got the version. Closed is like account.Release.Closed.
@@ -50,6 +52,8 @@ type Evidence struct {
 	Lookups []cert.Fingerprint `json:"-"`
 	// receipts are from the answers of this reconciliation.
 	receipts []holderReceipts
+	// concurrentReplaced is from ApplyConflict, and lasts for this reconciliation.
+	concurrentReplaced release.TagSet
 	// Excluded has the tags that this device has ever skipped as blocked or deleted.
 	Excluded release.TagSet `json:"excluded,omitempty"`
 	// Refused has the tags that a stock relay refused to take from this device.
@@ -165,7 +169,7 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 	if e.Reports == nil {
 		e.Reports = map[address.Address]Report{}
 	}
-	e.Delivered = e.Delivered.Union(answer.Delivered)
+	e.addDelivered(answer.Delivered)
 	e.Published.Merge(answer.Published)
 	report := e.Reports[answer.Mailbox.Address]
 	switch listed := answer.findUpload(e.Version); {
@@ -177,7 +181,8 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 		report = Report{At: now, IsCutOff: answer.IsCutOff}
 	default:
 		status := *listed
-		e.Delivered, e.Offered = e.Delivered.Union(status.Delivered), e.Offered.Union(status.Held)
+		e.addDelivered(status.Delivered)
+		e.Offered = e.Offered.Union(status.Held)
 		if e.LacksIDs = e.LacksIDs || !status.HasIDs; len(status.Receipts) > 0 {
 			e.receipts = append(e.receipts, holderReceipts{status.Delivered.Subtract(status.Adopted), status.Receipts, !status.HasIDs})
 		}
@@ -188,6 +193,24 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 		report, e.IsConfirmed = Report{Upload: &status, At: now, IsCutOff: answer.IsCutOff}, true
 	}
 	e.Reports[answer.Mailbox.Address] = report
+}
+
+func (e *Evidence) addDelivered(tags release.TagSet) {
+	added := tags.Subtract(e.Delivered)
+	for _, report := range e.Reports {
+		if report.Upload != nil && report.At.After(e.HeldAt) && slices.ContainsFunc(added, report.Upload.Held.Contains) {
+			e.HeldAt = report.At
+		}
+	}
+	e.Delivered = e.Delivered.Union(added)
+}
+
+// ApplyConflict follows the new answer of a holder that has refused a conditional upload. A sibling has just replaced
+// addresses there, and this device's upload to another holder may have outranked that without knowing of it.
+func (e *Evidence) ApplyConflict(holder Mailbox) {
+	if status := e.Reports[holder.Address].Upload; status != nil {
+		e.concurrentReplaced = e.concurrentReplaced.Union(status.Replaced)
+	}
 }
 
 // IsListed reports whether one of answers has the version, so that the hold does not

@@ -1,11 +1,13 @@
 package announce
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/release"
+	"example.org/vostok/internal/timing"
 )
 
 // replaceFormerAddresses skips the addresses that a pending contact has left, because their
@@ -23,25 +25,38 @@ func (s *Assessment) replaceFormerAddresses(contact *taggedContact, pending []Ta
 	}
 }
 
-// heldAddresses are those of one contact that a holder may still deliver.
-type heldAddresses struct {
-	deliveryTags []release.Tag
-	// isReachable is false if each holder lists the relays of those that it has as down.
-	isReachable bool
+// heldAddress is a former address to which a holder may still deliver.
+type heldAddress struct {
+	deliveryTag release.Tag
+	// redirectKey is equal for the addresses that share a redirect, so that it pairs none of them. A redirect
+	// is met only once all are delivered, so those on a relay that is down, or in no known upload, are kept apart.
+	redirectKey string
 }
 
-// findHeldFormerAddresses includes the holders that have stopped answering, because they may return.
-// A delivery to a dead relay replaces no other, unless it is certain to follow the device's verdict.
-func (e *Evidence) findHeldFormerAddresses(contact *taggedContact, all holdings) (held heldAddresses) {
+// findHeldFormerAddresses includes the holders that have stopped answering, because they may return. A current relay that
+// does not answer may also have an upload that the device has not seen. A delivery to a dead relay
+// replaces no other, unless it is certain to follow the device's verdict.
+func (e *Evidence) findHeldFormerAddresses(a *Account, contact *taggedContact, all holdings) (held []heldAddress) {
 	for _, former := range contact.former {
 		tag, domain := former.getDeliveryTag(), former.Address.Domain()
-		for _, report := range e.Reports {
-			if report.Upload == nil || !report.Upload.Held.Contains(tag) || e.Delivered.Contains(tag) {
-				continue
+		var isHeld, isListedAsDown, mayHaveSentUnseen, mayBeHeld bool
+		for own, report := range e.Reports {
+			isSilent := !report.Failure.Since.IsZero()
+			if report.Upload == nil {
+				mayBeHeld = mayBeHeld || isSilent && (!all.dead[domain] || own.Domain() == domain) && slices.Contains(a.State.ListAddresses(), own)
+			} else if report.Upload.Held.Contains(tag) {
+				_, isDown := report.Upload.Down[domain]
+				isHeld, isListedAsDown, mayHaveSentUnseen = true, isListedAsDown || isDown, mayHaveSentUnseen || isDown && isSilent
 			}
-			if _, isDown := report.Upload.Down[domain]; !all.dead[domain] || !isDown && e.hasReadProgress() {
-				held = heldAddresses{append(held.deliveryTags, tag), held.isReachable || !isDown}
-			}
+		}
+		switch {
+		case e.Delivered.Contains(tag), all.dead[domain] && (!e.hasReadProgress() || mayHaveSentUnseen):
+		case isListedAsDown:
+			held = append(held, heldAddress{tag, domain})
+		case isHeld:
+			held = append(held, heldAddress{tag, ""})
+		case mayBeHeld:
+			held = append(held, heldAddress{tag, "unseen " + domain})
 		}
 	}
 	return held
@@ -57,24 +72,32 @@ func (e *Evidence) hasReadProgress() bool {
 	return false
 }
 
-// buildRedirects returns the conditions under which those of missing that replace a held address would
-// repeat the update. Contacts share them, so that they pair no addresses. Those whose former relay
-// is down have their own, because it may never be met.
-func (s *Assessment) buildRedirects(missing release.TagSet) (redirects []api.Redirect) {
-	for _, isReachable := range []bool{true, false} {
-		var former, successors []release.Tag
-		for _, contact := range s.pending {
-			for _, target := range contact.targets {
-				if tag, held := target.getDeliveryTag(), contact.heldFormer; len(held.deliveryTags) > 0 && held.isReachable == isReachable && missing.Contains(tag) {
-					former, successors = append(former, held.deliveryTags...), append(successors, tag)
-				}
-			}
-		}
-		if len(successors) > 0 {
-			redirects = append(redirects, api.Redirect{Former: release.NewTagSet(former), Successors: release.NewTagSet(successors)})
-		}
+// redirectSet has the conditions under which the contacts' new addresses would repeat the update, by heldAddress.redirectKey.
+type redirectSet map[string]api.Redirect
+
+func (s redirectSet) add(former heldAddress, successors []release.Tag) {
+	if len(successors) > 0 {
+		redirect := s[former.redirectKey]
+		s[former.redirectKey] = api.Redirect{Former: append(redirect.Former, former.deliveryTag), Successors: append(redirect.Successors, successors...)}
+	}
+}
+
+func (s redirectSet) listRedirects() (redirects []api.Redirect) {
+	for _, key := range slices.Sorted(maps.Keys(s)) {
+		redirects = append(redirects, api.Redirect{Former: release.NewTagSet(s[key].Former), Successors: release.NewTagSet(s[key].Successors)})
 	}
 	return redirects
+}
+
+// buildRedirects returns the redirects of those of missing that replace a held address.
+func (s *Assessment) buildRedirects(missing release.TagSet) []api.Redirect {
+	redirects := redirectSet{}
+	for _, contact := range s.pending {
+		for _, former := range contact.heldFormer {
+			redirects.add(former, slices.DeleteFunc(contact.listDeliveryTags(), func(tag release.Tag) bool { return !missing.Contains(tag) }))
+		}
+	}
+	return redirects.listRedirects()
 }
 
 // listRevivedTags returns the skipped addresses to which a contact has returned: the version was
@@ -110,10 +133,10 @@ func (e *Evidence) listInFlightTags(held release.TagSet, timers Timers, now time
 	return inFlight
 }
 
-// inheritReplacements adds to all what a sibling knew at an earlier version of the burst: that contacts have
-// left addresses which this device takes for current. Their successors are inherited too, so both would get the update.
+// inheritReplacements adds to all what a sibling knew at an earlier version of the burst, or at a concurrent upload: that contacts
+// have left addresses which this device takes for current. Their successors are inherited too, so both would get the update.
 func (e *Evidence) inheritReplacements(a *Account, contactIndex *ContactIndex, all *holdings, answers []Answer, timers Timers) {
-	var replaced release.TagSet
+	replaced := e.concurrentReplaced
 	for _, answer := range answers {
 		for _, status := range answer.Uploads {
 			if !e.IsConfirmed && e.isEarlierInBurst(status, timers) && !a.State.IsHiddenFrom(answer.Mailbox.Address) {
@@ -152,6 +175,18 @@ func (e *Evidence) listTagsWithoutSuccessor(contactIndex *ContactIndex, all hold
 		return nil
 	}
 	return release.NewTagSet(tags)
+}
+
+// isDeadFor reports whether the relay of target counts as dead. For an open attempt only its own holder can tell,
+// because the relay may have run in between without another holder reaching it.
+func (h holdings) isDeadFor(target Target) bool {
+	domain, tag := target.Address.Domain(), target.getDeliveryTag()
+	return h.dead[domain] && !slices.ContainsFunc(h.uploads, func(status *api.UploadStatus) bool { return hasRecentAttempt(status, tag, domain) })
+}
+
+// hasRecentAttempt reports whether status has an open attempt for tag, and lists no outage of timing.OutageThreshold for its domain.
+func hasRecentAttempt(status *api.UploadStatus, tag release.Tag, domain string) bool {
+	return status.LeaseCount > 0 && status.Held.Contains(tag) && !status.Unsent.Contains(tag) && time.Duration(status.Down[domain]) < timing.OutageThreshold
 }
 
 // maySendTo reports whether a holder may send to target although the device skips it now. An upload

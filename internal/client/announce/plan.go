@@ -85,7 +85,7 @@ type Step struct {
 	// Missing has the delivery tags to upload, of Plan.Recipients and Plan.Sources.
 	Missing release.TagSet
 	// IfStored is set if Missing has a contact's new address. Whether that is needed depends on
-	// what the holder has done with the former one.
+	// what the holder has done with the former one. It is also set if a sibling can upload other addresses meanwhile.
 	IfStored *api.UploadCounts
 	// Redirects cover what the other holders do with it.
 	Redirects []api.Redirect
@@ -169,8 +169,11 @@ func (e *Evidence) PlanUploads(a *Account, assessment *Assessment, answers []Ans
 				step.Missing, step.IsOptional = step.Missing.Subtract(step.Missing.Subtract(assessment.listFlaggedTags())), true
 			}
 			step.IsStandby = step.IsStandby || !a.State.HasLease() && e.hasCutOffHolder(answers, answer.Mailbox, timers)
-			if slices.ContainsFunc(assessment.successors, step.Missing.Contains) {
+			hasSuccessors := slices.ContainsFunc(assessment.successors, step.Missing.Contains)
+			if hasSuccessors {
 				step.Redirects = assessment.buildRedirects(step.Missing)
+			}
+			if hasSuccessors || a.State.HasSiblings() {
 				if step.IfStored = new(api.UploadCounts); status != nil {
 					step.IfStored = &api.UploadCounts{RecipientCount: status.RecipientCount, LeaseCount: status.LeaseCount}
 				}

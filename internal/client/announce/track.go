@@ -252,9 +252,16 @@ func (t *tracker) findReceipt(contact *taggedContact, target Target) (ledger.Rec
 
 // awaitRestart reports whether the relay of the receipt is down, and may only be restarting. That of a former
 // address gets timing.OutageThreshold, because its drain would repeat a resend. The device may not run again soon after a
-// forced reconciliation, which therefore counts from the contact's move or the release, whichever is later: a relay that had run since would have forwarded the update.
+// forced reconciliation, which therefore counts from the contact's move or the earliest time of the delivery, whichever is later: a relay that had run since would have forwarded the update.
 func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery) (end time.Time, isRestarting bool) {
-	domain := delivery.Receipt.Address.Domain()
+	location := delivery.Receipt.Address
+	// The update can be at a former address without a receipt, if its holder has restarted or does not answer.
+	for _, former := range contact.drained {
+		if location == "" && t.input.Domains[former.Domain()].State == api.DomainDown {
+			location = former
+		}
+	}
+	domain := location.Domain()
 	if t.input.Domains[domain].State != api.DomainDown || len(delivery.Resend.To) > 0 {
 		return time.Time{}, false
 	}
@@ -264,14 +271,14 @@ func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery)
 	}
 	t.downSince[domain] = since
 	timeout := timing.OutageThreshold
-	switch isListed := contact.isListed(delivery.Receipt.Address); {
+	switch isListed := contact.isListed(location); {
 	case isListed && (t.input.IsForced || delivery.State != ledger.StateDelivered):
 		return time.Time{}, false
 	case isListed:
 		timeout = restartTimeout
 	case t.input.IsForced:
 		releasedAt := clock.Earliest(t.HoldEnd, t.account.State.GetLatestListTime().Add(timing.Hold))
-		since = clock.Earliest(since, time.Unix(max(int64(contact.Version), releasedAt.Unix()), 0))
+		since = clock.Earliest(since, time.Unix(max(int64(contact.Version), releasedAt.Unix(), t.HeldAt.Unix()), 0))
 	}
 	end = since.Add(timeout)
 	return end, !since.After(t.input.Now) && t.input.Now.Before(end)

@@ -377,6 +377,7 @@ func (p *reconciliation) uploadPending(ctx context.Context) (failure, err error)
 				// The plan rests on outdated answers.
 				p.created, p.answers = "", slices.DeleteFunc(p.answers, func(earlier announce.Answer) bool { return earlier.Mailbox == step.Mailbox })
 				p.askRelays(ctx, []announce.Mailbox{step.Mailbox})
+				p.evidence.ApplyConflict(step.Mailbox)
 				break
 			}
 			if served = append(served, step.Mailbox.Address); answer.Err != nil && !answer.IsUnsupported() && !step.IsOptional {

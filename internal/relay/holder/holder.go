@@ -254,6 +254,9 @@ func (s *Service) mergeUpload(tx *store.Tx, u *upload, request api.Upload, conte
 	if stored := (api.UploadCounts{RecipientCount: u.recipientCount, LeaseCount: u.leaseCount}); request.IfStored != nil && *request.IfStored != stored {
 		return api.Errorf(api.CodeConflict, "version %d has the counts %+v, expected %+v", u.version, stored, *request.IfStored)
 	}
+	if request.IfStored != nil && request.Release.Sequence <= u.sealedRelease.Sequence && !slices.Equal(content.Skip, u.skip) {
+		return api.Errorf(api.CodeConflict, "version %d has the revision %d, expected one below %d", u.version, uint32(u.sealedRelease.Sequence), content.Revision)
+	}
 	u.convertHold(s.getClockOffset())
 	wasFinished := !u.hasRecipients()
 	u.applyEvidence(evidence{sealedRelease: request.Release, skip: content.Skip}, now)
