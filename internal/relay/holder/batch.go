@@ -78,6 +78,8 @@ func (s *Service) checkBlockingDomains(now time.Time) {
 type task struct {
 	round
 	entry *entry
+	// destinations is set for the commit.
+	destinations *destinationCache
 	// row is the stored state from which the task's upload has come.
 	row []byte
 	// published is the upload's publishedSequence.
@@ -367,6 +369,11 @@ func (t *task) computeWait(now time.Time) (next wait) {
 		next.until = now
 	case u.needsReport:
 		next.until = backoff
+	}
+	for index := range u.groups {
+		if compactAt := t.computeCompactionTime(&u.groups[index], now); compactAt.After(now) {
+			next.until = clock.Earliest(next.until, compactAt)
+		}
 	}
 	next.deferred = u.listDeferred()
 	if next.isIdle = !isSending; next.isIdle {

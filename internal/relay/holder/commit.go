@@ -40,17 +40,21 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 			if t.err == nil {
 				t.err = s.commitTask(ctx, t, t.excludeFullDomains(destinations.canQueue))
 			}
+			if t.err == nil {
+				s.compactGroups(ctx, t)
+			}
 			s.finishTask(ctx, t)
 			<-slots
 		})
 	}
 	var querying []*task
 	for index, t := range tasks {
+		t.destinations = destinations
 		t.isOpen, t.hasLongOutage, tasks[index] = t.excludeFullDomains(destinations.isOpen), destinations.hasLongOutage, nil
 		if now := s.clock.Now(); t.needsRound && !t.outcome.maySend && !t.upload.hasReady(t.isOpen, now) {
 			t.notePause(now) // An outage has begun during the round, and no further one runs until it ends.
 		}
-		if t.err == nil && !t.isDirty && !t.outcome.maySend && !t.outcome.isReported && !t.hasLearned && !t.hasNewWaits {
+		if t.err == nil && !t.isDirty && !t.outcome.maySend && !t.outcome.isReported && !t.hasLearned && !t.hasNewWaits && t.listCompactableGroups(s.clock.Now()) == nil {
 			if t.next = t.computeWait(s.clock.Now()); !t.next.isFinished() {
 				s.finishTask(ctx, t)
 				continue

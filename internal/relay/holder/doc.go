@@ -86,6 +86,9 @@
 // is sent to the others. A waiting upload costs nothing until the stream pulls it. It then takes one
 // more lease, and at most one query, however long it has waited.
 //
+// Once at most half of a group's recipients are left, and their relays have been down for 3.5 minutes or
+// keep declining them, they are rewritten into a smaller blob.
+//
 // # Queries before sending
 //
 // A holder that may not be the first to send queries the delivery IDs before step 3 queues
