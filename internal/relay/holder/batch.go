@@ -193,7 +193,7 @@ func (s *Service) loadTasks(ctx context.Context, entries []*entry, room *roomRes
 	var buffer store.ReadBuffer
 	for recipientCount := 0; len(entries) > 0 && recipientCount < maxBatchRecipients; entries = entries[1:] {
 		t := &task{entry: entries[0], round: round{
-			memory: &entries[0].memory, timers: s.timers, isOpen: isOpen, hasLongOutage: hasLongOutage, incarnation: incarnation,
+			memory: entries[0].memory, timers: s.timers, isOpen: isOpen, hasLongOutage: hasLongOutage, incarnation: incarnation,
 		}}
 		room.takePulledRoom(t.entry)
 		if t.err = s.options.Store.ViewLocalWithBuffer(ctx, &buffer, func(reader store.Reader) error { return s.loadTask(reader, t, room, now) }); t.err != nil || t.upload == nil {

@@ -27,8 +27,8 @@ type entry struct {
 	identifier
 	// chargedTo shares commit time with others. It can name an IP address, so it is not stored.
 	chargedTo store.Owner
-	// memory belongs to the batch that has taken the entry.
-	memory memory
+	// memory belongs to the batch that has taken the entry, and is nil before the first.
+	memory *memory
 
 	// dueAt is the end of the hold, and releaseAt the aligned time of the round that follows it.
 	dueAt, releaseAt time.Time
@@ -182,6 +182,9 @@ func (s *scheduler) takeDue(now time.Time, limit int) (due []*entry, next time.T
 		taken := heap.Pop(&s.byTime).(*entry)
 		s.removeWaiters(taken)
 		taken.isTaken, taken.runAt, taken.takenDueAt = true, time.Time{}, taken.dueAt
+		if taken.memory == nil {
+			taken.memory = &memory{}
+		}
 		taken.isIdle, taken.hasChanged = taken.isIdle && !taken.hasChanged, false
 		due, s.sending[taken.owner] = append(due, taken), taken
 	}

@@ -232,7 +232,11 @@ func (a *attempt) takeSections(ctx context.Context, sequence uint64) (err error)
 	}
 	q.mutex.Lock()
 	lower := max(s.cursor+1, s.rows.firstSequence)
-	if a.areRows = s.hasRows(); !a.areRows {
+	if a.areRows = s.hasRows(); !a.areRows && sequence == math.MaxUint64 && len(s.sections) <= limits.batchMessages &&
+		s.sectionBytes <= limits.batchBytes && s.windowCount <= MaxBatchRecipients && a.domain != q.options.Domain {
+		// All fit. Reading each section here would miss the processor's cache once for each, under the mutex.
+		a.sections, byteCount = slices.Clone(s.sections), s.sectionBytes
+	} else if !a.areRows {
 		a.sections = make([]*section, 0, min(len(s.sections), limits.batchMessages))
 		for _, next := range s.sections {
 			if !admitSection(next) {

@@ -27,13 +27,20 @@ const (
 // pending mail, has confirmed mail within timing.ReceiptLifetime, or is watched. Its times
 // are on the expiry clock.
 type destination struct {
+	// The first fields share a cache line, because an upload reads them for each of its domains.
+
+	// downSince is downAt on the wall clock.
+	downSince, watchedUntil time.Time
+	// heapIndex is the position in Queue.timers, or -1.
+	heapIndex int
+	// isConnected is true if the latest attempt got a result, which it can during an outage; see
+	// markDownWithResults. hasAnswered is true if a server has answered any.
+	isConnected, hasAnswered bool
+
 	domain  string
 	streams [StreamCount]stream
 	pacer   pacer
 
-	// isConnected is true if the latest attempt got a result, which it can during an outage; see
-	// markDownWithResults. hasAnswered is true if a server has answered any.
-	isConnected, hasAnswered bool
 	// isRoomRequested is true from a call of RequestRoom until its watchers are notified.
 	isRoomRequested bool
 	// epoch is the last one that it has shown in an answer or a request.
@@ -46,8 +53,8 @@ type destination struct {
 	observedAt time.Time
 	// observed, unless nil, is closed at the next of these.
 	observed chan struct{}
-	// downAt and downSince are the start of the current outage, on both clocks.
-	downAt, downSince time.Time
+	// downAt is the start of the current outage.
+	downAt time.Time
 	// mayBeBusy is true if the latest failure of that outage is one that a working relay causes under overload.
 	mayBeBusy bool
 	// lastOutage and recoveredAt are as in Destination.
@@ -60,13 +67,10 @@ type destination struct {
 	// isOutageLong is true once that has lasted for timing.OutageThreshold.
 	isOutageLong            bool
 	lastError, lastDeferral string
-	pingAt, watchedUntil    time.Time
-	contactedAt             time.Time
+	pingAt, contactedAt     time.Time
 
-	// wakeAt is when schedule must run again, and heapIndex the position in
-	// Queue.timers, or -1.
-	wakeAt    time.Time
-	heapIndex int
+	// wakeAt is when schedule must run again.
+	wakeAt time.Time
 	// waiting is the element in Queue.waitingStrangers, or nil.
 	waiting *list.Element
 }

@@ -166,7 +166,10 @@ func (q *Queue) dropSections(s *stream, sequence uint64, settled []*entry) []*en
 		if item.pendingCount, item.pendingBytes = item.pendingCount-1, item.pendingBytes-dropped.countMemoryBytes(); item.pendingCount == 0 && dropped.entry.terms.IsTracked {
 			settled = append(settled, dropped.entry)
 		}
-		q.windows[s.kind].shrinkItem(item)
+		// The other sections of a recent entry follow within a slot, so a copy would rarely be of use.
+		if w := &q.windows[s.kind]; item.pendingCount == 0 || item.isLagging || w.isCrowded() {
+			w.shrinkItem(item)
+		}
 	}
 	const maxKeptCapacity = 64
 	if count == len(s.sections) && cap(s.sections) <= maxKeptCapacity {
@@ -220,6 +223,7 @@ func (q *Queue) classifyLagging() (isCrowded bool) {
 			}
 			item.isLagging, w.laggingBytes = true, w.laggingBytes+item.memoryBytes
 			w.setMemory(item, item.memoryBytes)
+			w.shrinkItem(item)
 		}
 		isCrowded = isCrowded || w.isCrowded()
 	}
