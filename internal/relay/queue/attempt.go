@@ -113,7 +113,14 @@ func (a *attempt) run(ctx context.Context) error {
 		return a.refuseThrough(ctx, math.MaxUint64, envelope.NewResult(550, "5.7.1 "+reasonBlocked))
 	case isPurged:
 		return a.refuseThrough(ctx, refuseThrough, envelope.NewResult(554, reasonPurged))
-	case needsProbe && a.domain != q.options.Domain:
+	case s.recovery == recoveryReadMark && a.domain != q.options.Domain:
+		err := a.send(ctx, nil)
+		if err == nil {
+			s.recovery, s.needsFence = recoveryFence, true
+		}
+		return err
+	case (needsProbe || s.recovery == recoveryFence) && a.domain != q.options.Domain:
+		s.recovery = recoveryNone
 		a.fenceBatch(ctx)
 		return a.send(ctx, nil)
 	case needsMark:
@@ -162,6 +169,16 @@ func (a *attempt) run(ctx context.Context) error {
 	q.logStoreError(ctx, err)
 	return a.settleAll(ctx, a.sections[:1], NewDamageResult(err))
 }
+
+// recoveryStep is the next probe of a stream that had pending updates at the start. It reads the mark before
+// it raises the settle version, because only the stored version shows whether the disk is older than the mark.
+type recoveryStep byte
+
+const (
+	recoveryNone recoveryStep = iota
+	recoveryReadMark
+	recoveryFence
+)
 
 // fenceBatch raises the settle version if a batch of updates may still be on its way. The probe that follows
 // makes the destination refuse that batch, so that its sections can be skipped. A failure can cost a repeat.

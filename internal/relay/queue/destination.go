@@ -131,6 +131,7 @@ type stream struct {
 
 	// needsFence is true if a batch of updates has failed, or an earlier run may have sent one, and settleVersion has not risen since.
 	needsFence bool
+	recovery   recoveryStep
 	// hasRecordedMark is true once recordRemoteMark has succeeded.
 	hasRecordedMark bool
 	// batchLimit, unless zero, bounds the messages of a batch. singleFailureCount counts

@@ -52,7 +52,8 @@
 //     empty batch, a probe.
 //  4. No batch of updates is stored after a probe has shown it missing. The receiver serves a
 //     sender's probes and batches in turn, and refuses a batch with a lower settle version than
-//     the last probe's. The sender raises that version after a failed batch, and after a start.
+//     the last probe's. The sender raises that version after a failed batch, and after the
+//     first probe of a start, which must compare the stored version.
 //
 // A destination that has confirmed mail within 30 days is pinged after 4 to 5 idle minutes, at a full
 // minute, and a relay asks for a ping when it starts. With a server that has no marks, a crash repeats up to

@@ -42,6 +42,9 @@ func TestProbeAfterABatchWithoutAReplyHasAGreaterSettleVersion(t *testing.T) {
 				f.restartOnDisk(f.copyDisk())
 			}
 			time.Sleep(3 * time.Minute)
+			f.useRemote(one, func(r *remote) { r.isSilent = false })
+			time.Sleep(2 * time.Minute)
+			f.requireEmpty()
 			f.useRemote(one, func(r *remote) {
 				if r.batchCount != 1 || r.probeVersion <= r.batchVersion {
 					t.Errorf("restarted = %t: %d batches have the version %d and the probes %d, expected one batch and a greater one", isRestarted, r.batchCount, r.batchVersion, r.probeVersion)
@@ -165,6 +168,32 @@ func TestOldDiskTrustsNoMarkAboveExceptionsThatItLacks(t *testing.T) {
 		if _, err := f.tryGetProgress(erased); !errors.Is(err, ErrUnknownTicket) {
 			t.Errorf("GetProgress of an erased ticket returned %v, expected ErrUnknownTicket", err)
 		}
+	})
+}
+
+// Each start raises the settle version of a stream of updates, which must not hide that the disk is old.
+func TestRestartsOnAnOldDiskTrustNoMarkAboveADeferral(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		f.useRemote(one, func(r *remote) { r.isDead, f.replyCodes[bob] = true, 452 })
+		terms := Terms{Owner: sender, IsTracked: true, NotAfter: f.clock.Now().Add(time.Hour)}
+		deferred, err := f.tryAppend(buildMessage(envelope.Update, "deferred", 0, bob), terms)
+		require.NoError(t, err)
+		for range 3 { // These need a second batch.
+			_, err := f.tryAppend(buildMessage(envelope.Update, "large", MaxBatchBytes*2/5, alice), terms)
+			require.NoError(t, err)
+		}
+		backup := f.copyDisk()
+		f.useRemote(one, func(r *remote) { r.isDead = false })
+		f.requireEmpty()
+		f.useRemote(one, func(r *remote) { r.isDead = true })
+		f.restartOnDisk(backup)
+		for range 5 {
+			time.Sleep(time.Second)
+			f.restart()
+		}
+		f.useRemote(one, func(r *remote) { r.isDead = false })
+		f.requireEmpty()
+		f.requireProgress(deferred, "exceptions[bob@one.test:452]")
 	})
 }
 

@@ -260,8 +260,10 @@ func (q *Queue) loadState(reader store.Reader) (damaged []*entry, _ error) {
 	for _, d := range q.destinations {
 		for kind := range d.streams {
 			// The destination may have more than the saved cursor says.
-			d.streams[kind].needsProbe = d.streams[kind].hasPending()
-			d.streams[kind].needsFence = d.streams[kind].needsProbe && d.streams[kind].kind == StreamUpdate
+			s := &d.streams[kind]
+			if s.needsProbe = s.hasPending(); s.needsProbe && s.kind == StreamUpdate {
+				s.recovery = recoveryReadMark
+			}
 		}
 	}
 	return damaged, err
