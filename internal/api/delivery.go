@@ -161,6 +161,19 @@ type DeliveryAnswer struct {
 	RetryAfter Duration `json:"retry_after,omitempty"`
 }
 
+// AllocateAnswers returns a zero answer for each ID of queries, in two allocations.
+func AllocateAnswers(queries []DeliveryQuery) [][]DeliveryAnswer {
+	idCount := 0
+	for _, query := range queries {
+		idCount += len(query.IDs)
+	}
+	answers, remaining := make([][]DeliveryAnswer, len(queries)), make([]DeliveryAnswer, idCount)
+	for index, query := range queries {
+		answers[index], remaining = remaining[:len(query.IDs):len(query.IDs)], remaining[len(query.IDs):]
+	}
+	return answers
+}
+
 // QueryDeliveries asks the relay of login about domains and deliveries.
 func (c *Client) QueryDeliveries(ctx context.Context, login Credentials, request DeliveryRequest) (DeliveryReport, error) {
 	var report DeliveryReport

@@ -102,6 +102,7 @@ func (s *Service) handleFullMailbox(tx *store.Tx, current handle, entry *Message
 		return result, nil
 	}
 	current.isFull = true
+	s.idFilters.uncoverMailbox(tx, current.owner)
 	return result, s.saveAndNotify(tx, current)
 }
 

@@ -450,6 +450,7 @@ func (d *delivery) appendEntry(current handle, index int) (err error) {
 		return err
 	}
 	if !d.isSliced() {
+		d.idFilters.addIDs(d.tx, d.entry.DeliveryID)
 		return d.appendRun(d.tx, current, d.entry)
 	}
 	d.stageSlice(current, d.message.KeyPackets[index])

@@ -10,7 +10,8 @@
 // A mailbox is a header (header.go), its devices (device.go), runs of entries (entry.go),
 // and a tail of slices that are still in the journal (journal.go). The bytes of slices
 // are in packs (pack.go). Entries keep their delivery IDs, which pass to the fetched index
-// (fetched_index.go), and [Service.FindDeliveries] looks them up (id_index.go).
+// (fetched_index.go), and [Service.FindDeliveries] looks them up (id_index.go), unless a
+// Bloom filter excludes them (id_filter.go).
 //
 // # Accepting mail
 //
@@ -74,7 +75,8 @@
 //
 // Storing a slice thus touches no row of its mailbox. The headers and the journal are cached
 // without pointers in 1/12 of limits.memory_bytes, at most 320 MiB, and drain targets in 1/48,
-// at most 80 MiB. Beyond that, deliveries use rows. A start reloads the caches.
+// at most 80 MiB. Beyond that, deliveries use rows. A start reloads the caches. A relay that gets
+// many queries adds the filter of IDs and its table of mailboxes, of up to 32 MiB each.
 //
 // An IMAP FETCH assembles a slice, while a Vostok device gets its parts in a batch (package
 // imapd). Its Message-ID is a hash that other recipients cannot predict. Three hours after a

@@ -22,6 +22,9 @@ func (s *Service) MeasureJournal() int {
 	return s.journal.measure()
 }
 
+// CreateIDFilter makes the next query create the filter of IDs, as many queries would.
+func (s *Service) CreateIDFilter() { s.idFilters.countLookups(s.idFilters.maxWordCount) }
+
 // ListUIDsByID returns the UIDs of the messages in which a query finds id, in ascending order.
 func (s *Service) ListUIDsByID(reader store.Reader, owner address.Address, id api.DeliveryID) (uids []uint32, err error) {
 	current, err := s.openHeader(reader, owner)

@@ -300,6 +300,7 @@ func (s *Service) AddFetchedIDs(tx *store.Tx, owner address.Address, weeks []api
 		idsByWeek[week] = append(idsByWeek[week], id)
 	}
 	for _, week := range slices.Sorted(maps.Keys(idsByWeek)) {
+		s.idFilters.addIDs(tx, idsByWeek[week]...)
 		if err := s.appendFetchedIDs(tx, current, week, idsByWeek[week]); err != nil {
 			return err
 		}

@@ -62,6 +62,7 @@ func (s *Service) Import(tx *store.Tx, owner address.Address, messages []Importe
 		}
 		entries, uids[index], nextUID = append(entries, entry), entry.UID, entry.UID+1
 	}
+	s.idFilters.addMessageIDs(tx, entries...)
 	for run := range slices.Chunk(entries, maxRunLength) {
 		for index := range run {
 			current.addTotals(&run[index], 1)
@@ -125,6 +126,7 @@ func (s *Service) UndoImport(tx *store.Tx, owner address.Address) error {
 		return fmt.Errorf("the mailbox of %s has %d messages that were not imported", owner, current.messageCount)
 	}
 	s.headers.Put(tx, owner.Local(), newHeader())
+	s.idFilters.uncoverMailbox(tx, owner)
 	tx.Delete(buildOwnerKey(tableHeaders, owner))
 	return s.accounts.UndoImport(tx, owner)
 }

@@ -151,6 +151,7 @@ type Service struct {
 
 	incarnation atomic.Pointer[incarnation] // nil before Load
 	journal     journalCache
+	idFilters   *idFilterCache
 	watchers    watcherSet
 	damage      damageLog
 	// isQuarantineUnused is set from a Load that finds no quarantined message until the first
@@ -187,6 +188,7 @@ func New(dependencies Dependencies) *Service {
 		indexingBytes:    memoryBytes * 2 / 5,
 		maxJournalBytes:  memoryBytes * 3 / 5,
 		headerCacheBytes: memoryBytes * 2 / 5,
+		idFilters:        newIDFilterCache(memoryBytes / 10),
 		getClosingDate:   dependencies.GetClosingDate,
 		deleteChatMarks:  dependencies.DeleteChatMarks,
 		runLookups:       dependencies.RunLookups,
@@ -206,6 +208,7 @@ func New(dependencies Dependencies) *Service {
 		if cached := s.headers.Get(tx, owner.Local()); cached != nil {
 			cached.isKnownActive = false // The next delivery reads the account.
 		}
+		s.idFilters.uncoverMailbox(tx, owner)
 		tx.OnCommit(func() { s.watchers.notify(ChangeRemoval, owner) })
 	})
 	s.accounts.OnLogin(func(tx *store.Tx, holder account.Account) {

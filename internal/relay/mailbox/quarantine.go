@@ -113,6 +113,7 @@ func (s *Service) releaseQuarantined(tx *store.Tx, message Message) error {
 	message.Flags &^= FlagSeen // The FETCH that failed to read it may have set the flag.
 	current.nextUID++
 	current.addTotals(&message, 1)
+	s.idFilters.addMessageIDs(tx, message)
 	tx.OnCommit(func() { s.watchers.notify(ChangeChat, owner) })
 	holder, found, err := s.accounts.Get(tx, owner)
 	if err := errors.Join(err, s.appendRun(tx, current, message)); err != nil {

@@ -9,35 +9,46 @@ import (
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/store"
 )
 
 // recentWeekCount is the part of the fetched index that a query reads first. Only a sender who was away for longer needs the rest.
 const recentWeekCount = 26
 
-// FindDeliveries returns the answer for each ID of each query, from one linearizable view. The
+var mailboxLookupCount = counter.New("mailbox_lookups", "Mailboxes that delivery queries have read, because the filter of IDs did not answer.")
+
+// FindDeliveries returns the answer for each ID of each query. Each answer is linearizable. The
 // status is DeliveryFetched, DeliveryStored with its position, DeliveryWait for a mailbox that
 // would not take the mail, DeliveryRetryAfter for one whose turn has not come, or DeliveryAbsent. It
-// reads each mailbox once.
+// reads each mailbox at most once.
 func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuery) ([][]api.DeliveryAnswer, error) {
-	lookups := map[address.Address]*lookup{}
+	answers, filter := api.AllocateAnswers(queries), s.idFilters.getFilter()
+	coverages := s.idFilters.markAbsentIDs(filter, s.addressSuffix, queries, answers)
+	lookups, queryLookups := map[address.Address]*lookup{}, make([]*lookup, len(queries))
 	var ordered []*lookup
-	for _, query := range queries {
-		current := lookups[query.Address]
-		if current == nil {
-			current = &lookup{owner: query.Address, statuses: make(map[api.DeliveryID]api.DeliveryStatus, len(query.IDs))}
-			lookups[query.Address], ordered = current, append(ordered, current)
-		}
-		for _, id := range query.IDs {
-			current.statuses[id] = api.DeliveryAbsent
+	for queryIndex, query := range queries {
+		for index, id := range query.IDs {
+			if answers[queryIndex][index].Status != "" {
+				continue
+			}
+			current := lookups[query.Address]
+			if current == nil {
+				current = &lookup{owner: query.Address, coverage: coverages[queryIndex], statuses: make(map[api.DeliveryID]api.DeliveryStatus, len(query.IDs))}
+				lookups[query.Address], ordered = current, append(ordered, current)
+			}
+			current.statuses[id], queryLookups[queryIndex] = api.DeliveryAbsent, current
 		}
 	}
 	var position api.Position
+	// The view also confirms the answers of the filter, which a deposed leader must not give.
 	err := s.store.View(ctx, func(reader store.Reader) (err error) {
 		if position, err = store.ReadPosition(reader); err != nil {
 			return err
 		}
-		doneCount, err := s.runLookups(ctx, len(ordered), func(index int) error { return errors.Join(s.runLookup(reader, ordered[index]), ctx.Err()) })
+		doneCount, err := s.runLookups(ctx, len(ordered), func(index int) error { return errors.Join(s.runLookup(reader, ordered[index], filter), ctx.Err()) })
+		s.idFilters.countLookups(doneCount)
+		mailboxLookupCount.Add(doneCount)
 		for _, deferred := range ordered[doneCount:] {
 			for id := range deferred.statuses {
 				deferred.statuses[id] = api.DeliveryRetryAfter
@@ -52,20 +63,25 @@ func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuer
 	if s.store.CheckSpace() != nil {
 		relayCause = api.CauseDiskFull
 	}
-	answers := make([][]api.DeliveryAnswer, len(queries))
 	for queryIndex, query := range queries {
-		current := lookups[query.Address]
-		answers[queryIndex] = make([]api.DeliveryAnswer, len(query.IDs))
 		for index, id := range query.IDs {
-			answer := &answers[queryIndex][index]
-			if answer.Status = current.statuses[id]; answer.Status == api.DeliveryStored {
+			answer, cause := &answers[queryIndex][index], relayCause
+			if current := queryLookups[queryIndex]; answer.Status == "" {
+				answer.Status, cause = current.statuses[id], cmp.Or(current.waitCause, relayCause)
+			}
+			if answer.Status == api.DeliveryStored {
 				answer.Position = position
-			} else if cause := cmp.Or(current.waitCause, relayCause); answer.Status == api.DeliveryAbsent && cause != "" {
+			} else if answer.Status == api.DeliveryAbsent && cause != "" {
 				answer.Status, answer.Cause = api.DeliveryWait, cause
 			}
 		}
 	}
 	return answers, nil
+}
+
+// RunLookups runs other reads of mailboxes that a query needs within the same share of processor time; see lookupRunner.
+func (s *Service) RunLookups(ctx context.Context, count int, lookUp func(index int) error) (doneCount int, err error) {
+	return s.runLookups(ctx, count, lookUp)
 }
 
 // lookupRunner calls lookUp with the indexes below count, and may stop early. It returns the number of calls.
@@ -81,6 +97,7 @@ func runAllLookups(_ context.Context, count int, lookUp func(index int) error) (
 // lookup is the IDs that one call of FindDeliveries looks for in one mailbox.
 type lookup struct {
 	owner    address.Address
+	coverage coverage
 	statuses map[api.DeliveryID]api.DeliveryStatus
 	// waitCause is set if the mailbox takes no mail.
 	waitCause api.DeliveryCause
@@ -91,13 +108,16 @@ func canFetch(holder account.Account) bool {
 	return holder.State != account.Deleted && holder.Restriction != account.Banned
 }
 
-func (s *Service) runLookup(reader store.Reader, l *lookup) error {
-	holder, found, err := s.accounts.Get(reader, l.owner)
-	if !found || !holder.IsReceiving() {
-		l.waitCause = api.CauseNoMailbox
-	}
-	if err != nil || !found || !canFetch(holder) {
-		return err
+// runLookup adds a mailbox that lacks one of the IDs to filter, unless that is nil.
+func (s *Service) runLookup(reader store.Reader, l *lookup, filter *idFilter) error {
+	if l.coverage != covered {
+		holder, found, err := s.accounts.Get(reader, l.owner)
+		if !found || !holder.IsReceiving() {
+			l.waitCause = api.CauseNoMailbox
+		}
+		if err != nil || !found || !canFetch(holder) {
+			return err
+		}
 	}
 	current, err := s.openHeader(reader, l.owner)
 	if err != nil {
@@ -106,6 +126,35 @@ func (s *Service) runLookup(reader store.Reader, l *lookup) error {
 	if current.isFull && l.waitCause == "" {
 		l.waitCause = api.CauseMailboxFull
 	}
+	if err := s.matchMailbox(reader, current, l); err != nil {
+		return err
+	}
+	if filter == nil || l.coverage != uncovered || l.waitCause != "" || !filter.canCover(current.header) || len(l.listAbsentIDs()) == 0 {
+		return nil
+	}
+	// A row that cannot be read leaves the mailbox uncovered, and changes no answer.
+	if ids, err := s.listDeliveryIDs(reader, current); err == nil {
+		s.idFilters.coverMailbox(filter, l.owner, ids)
+	}
+	return nil
+}
+
+// listDeliveryIDs returns each ID that matchMailbox can find.
+func (s *Service) listDeliveryIDs(reader store.Reader, current handle) (ids []api.DeliveryID, err error) {
+	ids = make([]api.DeliveryID, 0, current.messageCount+current.fetchedIDCount)
+	messageErr := s.scanMessages(reader, current, 0, func(message *Message) (bool, error) {
+		ids = message.appendDeliveryIDs(ids)
+		return true, nil
+	})
+	err = scanFetchedRows(reader, current, 0, func(_ []byte, _ weekNumber, row fetchedRow) (bool, error) {
+		ids = row.appendIDs(ids)
+		return true, nil
+	})
+	return ids, errors.Join(messageErr, err)
+}
+
+// matchMailbox sets the statuses of the IDs that the mailbox has.
+func (s *Service) matchMailbox(reader store.Reader, current handle, l *lookup) error {
 	absentCount, thisWeek := len(l.statuses), computeWeek(s.expiryClock.Now())
 	matchWeeks := func(firstWeek, endWeek weekNumber) error {
 		return scanFetchedRows(reader, current, firstWeek, func(_ []byte, week weekNumber, row fetchedRow) (bool, error) {
@@ -122,7 +171,7 @@ func (s *Service) runLookup(reader store.Reader, l *lookup) error {
 		return err
 	}
 	var ids []api.DeliveryID
-	err = s.scanMessagesByID(reader, current, l.listAbsentIDs(), func(message *Message) (bool, error) {
+	err := s.scanMessagesByID(reader, current, l.listAbsentIDs(), func(message *Message) (bool, error) {
 		ids = message.appendDeliveryIDs(ids[:0])
 		for _, id := range ids {
 			if l.statuses[id] != api.DeliveryAbsent {

@@ -48,8 +48,13 @@ func addIDs(message envelope.Envelope, numbers ...int) envelope.Envelope {
 
 func findStatuses(f *mailboxtest.Fixture, t *testing.T, owner address.Address, numbers ...int) (statuses []api.DeliveryStatus) {
 	t.Helper()
-	answers, err := f.Mailboxes.FindDeliveries(t.Context(), []api.DeliveryQuery{{Address: owner, IDs: newIDs(numbers...)}})
+	queries := []api.DeliveryQuery{{Address: owner, IDs: newIDs(numbers...)}}
+	answers, err := f.Mailboxes.FindDeliveries(t.Context(), queries)
 	requireElements(t, []error{err}, nil)
+	coverMailbox(f, t, owner)
+	filteredAnswers, err := f.Mailboxes.FindDeliveries(t.Context(), queries)
+	requireElements(t, []error{err}, nil)
+	requireElements(t, filteredAnswers[0], answers[0]...)
 	for _, answer := range answers[0] {
 		if isValid := f.Store.GetLineage().Contains(answer.Position); isValid != (answer.Status == stored) {
 			t.Fatalf("answer %+v has a valid position: %v", answer, isValid)

@@ -118,6 +118,7 @@ func (d *delivery) addDeliveryID(current handle, uid uint32, id api.DeliveryID) 
 	if err != nil {
 		return err
 	}
+	d.idFilters.addIDs(d.tx, id)
 	var fetchedIDs []api.DeliveryID
 	err = editMessages(d.tx, current, []uint32{uid}, func(stored *Message) (isKept bool, err error) {
 		if stored.DeliveryID.IsZero() {

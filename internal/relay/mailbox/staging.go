@@ -80,6 +80,11 @@ func (d *delivery) writeStagedSlices() error {
 	if err != nil {
 		return err
 	}
+	d.idFilters.modifyFilter(d.tx, func(filter *idFilter) {
+		for index := range d.staged {
+			filter.addID(decodeID(uint64(d.staged[index].numbers[fieldDeliveryID])))
+		}
+	})
 	journalBytes := d.journal.measure()
 	if journalBytes == 0 || journalBytes >= d.indexingBytes {
 		grown := d.journalGrown

@@ -68,7 +68,7 @@ func (d *Disk) IsBlobDamaged(reader Reader, id BlobID) (bool, error) {
 		d.damage.mutex.Lock()
 		_, isListed := d.damage.blobs[part]
 		d.damage.mutex.Unlock()
-		if _, isAbandoned, err := d.getRows().Get(buildAbandonedKey(part)); err != nil || isListed || isAbandoned {
+		if _, isAbandoned, err := d.getLatestRows().Get(buildAbandonedKey(part)); err != nil || isListed || isAbandoned {
 			return err == nil, err
 		}
 	}
