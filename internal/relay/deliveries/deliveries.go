@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -81,10 +82,10 @@ func New(options Options) *Service {
 
 // question is one ID of a request that the relay has neither queued nor held.
 type question struct {
-	query  *api.DeliveryQuery
-	id     api.DeliveryID
-	state  queue.DeliveryState
-	answer *api.DeliveryAnswer
+	query   *api.DeliveryQuery
+	idIndex int
+	state   *queue.DeliveryState
+	answer  *api.DeliveryAnswer
 }
 
 // domainTask is the part of a request that concerns one domain.
@@ -135,31 +136,41 @@ func (s *Service) findPending(ctx context.Context, owner address.Address, querie
 		return nil, nil
 	}
 	var held [][]api.DeliveryAnswer
-	if s.options.FindHeld != nil {
-		if held, err = s.options.FindHeld(ctx, owner, queries); err != nil {
+	var states [][]queue.DeliveryState
+	// The relay's own address has neither uploads nor submissions.
+	if owner != address.UpdateSender(s.options.Domain) {
+		if s.options.FindHeld != nil {
+			if held, err = s.options.FindHeld(ctx, owner, queries); err != nil {
+				return nil, err
+			}
+		}
+		if states, err = s.options.Queue.FindDeliveries(ctx, owner, queries); err != nil {
 			return nil, err
 		}
 	}
-	states, err := s.options.Queue.FindDeliveries(ctx, owner, queries)
-	if err != nil {
-		return nil, err
-	}
-	answers = make([][]api.DeliveryAnswer, len(queries))
+	answers = api.AllocateAnswers(queries)
+	task, state := &domainTask{}, &queue.DeliveryState{}
 	for index := range queries {
-		query, domain := &queries[index], queries[index].Address.Domain()
-		if answers[index] = make([]api.DeliveryAnswer, len(query.IDs)); held != nil {
+		query := &queries[index]
+		if domain := query.Address.Domain(); domain != task.domain || index == 0 {
+			if task = tasks[domain]; task == nil {
+				task = &domainTask{domain: domain}
+				tasks[domain] = task
+			}
+		}
+		if held != nil {
 			copy(answers[index], held[index])
 		}
-		if tasks[domain] == nil {
-			tasks[domain] = &domainTask{domain: domain}
-		}
-		for idIndex, state := range states[index] {
+		for idIndex := range query.IDs {
+			if states != nil {
+				state = &states[index][idIndex]
+			}
 			switch answer := &answers[index][idIndex]; {
 			case answer.Status != "":
 			case state.IsQueued:
 				*answer = api.DeliveryAnswer{Status: api.DeliveryWait, Cause: api.CauseQueued, Reason: formatFailure(state.Failure)}
 			default:
-				tasks[domain].questions = append(tasks[domain].questions, question{query, query.IDs[idIndex], state, answer})
+				task.questions = append(task.questions, question{query, idIndex, state, answer})
 			}
 		}
 	}
@@ -235,6 +246,9 @@ func (s *Service) askRelay(probeCtx, queryCtx context.Context, task *domainTask)
 
 // answerLocally sets the answers that follow from task.report, and returns the other questions.
 func (t *domainTask) answerLocally() (open []question) {
+	if t.report.State == api.DomainUp && !slices.ContainsFunc(t.questions, func(each question) bool { return t.report.Lineage.Contains(each.state.Position) }) {
+		return t.questions
+	}
 	for _, each := range t.questions {
 		switch state := t.report.State; {
 		case state == api.DomainUnknown:
@@ -258,14 +272,14 @@ func (t *domainTask) answerLocally() (open []question) {
 
 // setAnswer combines what the destination says, or what its state implies, with what the queue knows.
 func (q question) setAnswer(answer api.DeliveryAnswer) {
-	switch failure := q.state.Failure; {
+	switch failure := &q.state.Failure; {
 	case answer.Status == api.DeliveryStored || answer.Status == api.DeliveryFetched:
 	case answer.Status == api.DeliveryRetryAfter:
 		answer.RetryAfter = api.Duration(retryDelay + rand.N(retryDelay))
 	case q.state.IsHandedOver && !q.query.IsFlagged && answer.Cause != api.CauseDomainDown:
 		answer = api.DeliveryAnswer{Status: api.DeliveryHandedOver}
 	case failure.Status == envelope.Refused:
-		if answer.Reason = formatFailure(failure); answer.Cause == api.CauseNoMailbox || answer.Cause == api.CauseMailboxFull {
+		if answer.Reason = formatFailure(*failure); answer.Cause == api.CauseNoMailbox || answer.Cause == api.CauseMailboxFull {
 			break
 		}
 		// Some servers refuse mail for a full mailbox with the same code.
@@ -283,12 +297,12 @@ func setRetryAfter(questions []question) {
 }
 
 // buildQueries joins consecutive questions about one address.
-func buildQueries(questions []question) (queries []api.DeliveryQuery) {
+func buildQueries(questions []question) []api.DeliveryQuery {
+	queries, ids, firstIndex := make([]api.DeliveryQuery, 0, len(questions)), make([]api.DeliveryID, len(questions)), 0
 	for index, each := range questions {
-		if index == 0 || questions[index-1].query != each.query {
-			queries = append(queries, api.DeliveryQuery{Address: each.query.Address})
+		if ids[index] = each.query.IDs[each.idIndex]; index == len(questions)-1 || questions[index+1].query != each.query {
+			queries, firstIndex = append(queries, api.DeliveryQuery{Address: each.query.Address, IDs: ids[firstIndex : index+1 : index+1]}), index+1
 		}
-		queries[len(queries)-1].IDs = append(queries[len(queries)-1].IDs, each.id)
 	}
 	return queries
 }

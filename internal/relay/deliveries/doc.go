@@ -51,7 +51,7 @@
 //
 // Each ID counts against the account's request rate. A destination answers each operator 32,768
 // IDs at once, and then 131,072 a second, within its share of processor time (package admission).
-// Two requests are on their way to a destination at a time. The queries that arrive meanwhile
+// A sender waits for that rate. Two requests are on their way to a destination at a time. The queries that arrive meanwhile
 // share the next, newest first.
 //
 // The queue indexes submissions in memory. It writes a row for a delivery that lags, is

@@ -99,8 +99,8 @@ func (d *domainQueries) startBatch() {
 
 // sendBatch sets the result of each call of batch, and starts the next batch.
 func (m *queryMerger) sendBatch(ctx context.Context, domain string, state *domainQueries, batch []*mergedCall) {
-	var queries []api.DeliveryQuery
-	for _, call := range batch {
+	queries := slices.Clip(batch[0].queries)
+	for _, call := range batch[1:] {
 		queries = append(queries, call.queries...)
 	}
 	result, err := m.send(ctx, domain, batch[0].knownEpoch, queries)

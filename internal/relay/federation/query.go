@@ -9,9 +9,11 @@ import (
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/budget"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/peer"
+	"example.org/vostok/internal/relay/ratelimit"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -52,7 +54,11 @@ func (t *Transport) QueryDeliveries(ctx context.Context, domain string, knownEpo
 	if err != nil {
 		return QueryResult{}, err
 	}
-	sentQueryCount.Add(countIDs(queries))
+	idCount := countIDs(queries)
+	if err := t.queryPacer.waitForTurn(ctx, domain, idCount); err != nil {
+		return QueryResult{}, err
+	}
+	sentQueryCount.Add(idCount)
 	query, hasLink := encodeQueries(domain, knownEpoch, queries), current.protocol != protocolMXDeliv
 	var body []byte
 	if hasLink {
@@ -67,6 +73,26 @@ func (t *Transport) QueryDeliveries(ctx context.Context, domain string, knownEpo
 		return QueryResult{}, err
 	}
 	return decodeQueryResult(body, queries)
+}
+
+// queryPacer keeps the queries to each relay within the rate that it allows, since each refusal costs a holder
+// a round and a further lease. It uses half of the burst, which leaves the other half for unequal delays.
+type queryPacer struct {
+	clock *clock.Clock
+	rate  *ratelimit.Limiter[string] // by domain
+}
+
+func newQueryPacer(timeSource *clock.Clock) queryPacer {
+	return queryPacer{timeSource, ratelimit.New[string](timeSource, queryBurst/2, queryPeriod/2)}
+}
+
+// waitForTurn returns an error for which IsBusy is true if ctx ends first.
+func (p queryPacer) waitForTurn(ctx context.Context, domain string, idCount int) error {
+	if delay := p.rate.Borrow(domain, idCount); delay > 0 && p.clock.Sleep(ctx, delay) != nil {
+		p.rate.Take(domain, -idCount)
+		return fmt.Errorf("the query has expired while it waited for the rate limit: %w", errNativeRefusal)
+	}
+	return nil
 }
 
 // IsBusy reports whether err is the answer of a running relay that has declined a request for now.
@@ -128,19 +154,21 @@ func encodeQueries(domain string, knownEpoch api.Epoch, queries []api.DeliveryQu
 func decodeQueries(body []byte) (domain string, knownEpoch api.Epoch, queries []api.DeliveryQuery, _ error) {
 	fields := store.NewDecoder(body, queryVersion)
 	domain, knownEpoch = fields.ReadString(), api.Epoch(fields.ReadUint())
-	idCount := 0
-	for index := range fields.ReadCount() {
-		local, packed := fields.ReadString(), fields.ReadSharedBytes()
+	idCount, queryCount := 0, fields.ReadCount()
+	ids := make([]api.DeliveryID, 0, min(len(body)/api.DeliveryIDSize, queryCount, api.MaxDeliveryIDs))
+	queries = slices.Grow(queries, cap(ids))
+	for index := range queryCount {
+		local, packed := fields.ReadSharedBytes(), fields.ReadSharedBytes()
 		if idCount += len(packed) / api.DeliveryIDSize; idCount > api.MaxDeliveryIDs || len(local)+len(domain) >= address.MaxLength {
 			return "", 0, nil, fmt.Errorf("request has more than %d IDs, or an address that is too long", api.MaxDeliveryIDs)
 		} else if len(packed) == 0 || len(packed)%api.DeliveryIDSize != 0 {
 			return "", 0, nil, fmt.Errorf("query %d has %d bytes of IDs, expected a positive multiple of %d", index, len(packed), api.DeliveryIDSize)
 		}
-		query := api.DeliveryQuery{Address: address.Address(local + "@" + domain)}
+		firstIndex := len(ids)
 		for id := range slices.Chunk(packed, api.DeliveryIDSize) {
-			query.IDs = append(query.IDs, api.DeliveryID(id))
+			ids = append(ids, api.DeliveryID(id))
 		}
-		queries = append(queries, query)
+		queries = append(queries, api.DeliveryQuery{Address: address.Address(string(local) + "@" + domain), IDs: slices.Clip(ids[firstIndex:])})
 	}
 	if err := fields.Finish(); err != nil {
 		return "", 0, nil, fmt.Errorf("malformed query: %w", err)
@@ -151,16 +179,18 @@ func decodeQueries(body []byte) (domain string, knownEpoch api.Epoch, queries []
 // encodeQueryResult writes one position, since all answers are from one view.
 func encodeQueryResult(answers [][]api.DeliveryAnswer, lineage api.Lineage, knownEpoch api.Epoch) []byte {
 	var position api.Position
-	var codes []byte
-	for _, answer := range slices.Concat(answers...) {
-		if answer.Position.Epoch != 0 {
-			position = answer.Position
+	codes := make([]byte, 0, len(answers))
+	for _, list := range answers {
+		for index := range list {
+			answer, code := &list[index], 0
+			if answer.Position.Epoch != 0 {
+				position = answer.Position
+			}
+			for code < len(wireAnswers)-1 && (wireAnswers[code].Status != answer.Status || wireAnswers[code].Cause != answer.Cause) {
+				code++
+			}
+			codes = append(codes, byte(code))
 		}
-		code := slices.Index(wireAnswers, api.DeliveryAnswer{Status: answer.Status, Cause: answer.Cause})
-		if code < 0 {
-			code = len(wireAnswers) - 1
-		}
-		codes = append(codes, byte(code))
 	}
 	return putLineage(putPosition(store.NewEncoder(queryVersion), position), lineage, knownEpoch).PutBytes(codes).Bytes()
 }
@@ -168,7 +198,7 @@ func encodeQueryResult(answers [][]api.DeliveryAnswer, lineage api.Lineage, know
 func decodeQueryResult(body []byte, queries []api.DeliveryQuery) (QueryResult, error) {
 	fields := store.NewDecoder(body, queryVersion)
 	position := readPosition(fields)
-	result := QueryResult{Answers: make([][]api.DeliveryAnswer, len(queries)), Lineage: readLineage(fields)}
+	result := QueryResult{Answers: api.AllocateAnswers(queries), Lineage: readLineage(fields)}
 	codes := fields.ReadSharedBytes()
 	if err := fields.Finish(); err != nil {
 		return QueryResult{}, fmt.Errorf("malformed response: %w", err)
@@ -176,12 +206,11 @@ func decodeQueryResult(body []byte, queries []api.DeliveryQuery) (QueryResult, e
 		return QueryResult{}, fmt.Errorf("response has %d answers, expected %d known ones", len(codes), countIDs(queries))
 	}
 	for index, query := range queries {
-		for _, code := range codes[:len(query.IDs)] {
-			answer := wireAnswers[code]
-			if answer.Status == api.DeliveryStored {
+		for idIndex, code := range codes[:len(query.IDs)] {
+			answer := &result.Answers[index][idIndex]
+			if *answer = wireAnswers[code]; answer.Status == api.DeliveryStored {
 				answer.Position = position
 			}
-			result.Answers[index] = append(result.Answers[index], answer)
 		}
 		codes = codes[len(query.IDs):]
 	}

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/mailbox/mailboxtest"
 	"example.org/vostok/internal/relay/peer"
 	"example.org/vostok/internal/relay/queue"
@@ -60,6 +62,28 @@ func TestQueriesRunBesideMailAndAreLimitedPerOperator(t *testing.T) {
 		requireBusy("other.test", api.MaxDeliveryIDs, false)
 		time.Sleep(queryPeriod)
 		requireBusy("b.large.test", api.MaxDeliveryIDs, false)
+	})
+}
+
+// The requests are sent as fast as the sender allows, and arrive after different delays.
+func TestSenderKeepsQueriesWithinTheRateOfTheDestination(t *testing.T) {
+	transport := startTransport(t, newScriptedServer())
+	synctest.Test(t, func(t *testing.T) {
+		receiver, pacer := newNativeFixture(t, transport).buildReceiver(), newQueryPacer(clock.System())
+		body := encodeQueries(mailboxtest.Domain, 0, []api.DeliveryQuery{{Address: alice, IDs: slices.Repeat([]api.DeliveryID{{1}}, api.MaxDeliveryIDs)}})
+		var requests errgroup.Group
+		for index := range 5 * queryBurst / api.MaxDeliveryIDs {
+			require.NoError(t, pacer.waitForTurn(t.Context(), mailboxtest.Domain, api.MaxDeliveryIDs))
+			requests.Go(func() error {
+				time.Sleep(time.Duration(index%3) * queryPeriod / 5)
+				_, err := receiver.handleQuery(t.Context(), peer.Request{Sender: "large.test", Length: len(body), Body: bytes.NewReader(body)})
+				return err
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		defer cancel()
+		require.True(t, IsBusy(pacer.waitForTurn(ctx, mailboxtest.Domain, api.MaxDeliveryIDs)))
+		require.NoError(t, requests.Wait())
 	})
 }
 

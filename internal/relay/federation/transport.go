@@ -80,6 +80,7 @@ type Transport struct {
 	ed25519Messages *messageBuilder
 	keys            *mailauth.KeySelector
 	smtp            *smtpTransport
+	queryPacer      queryPacer
 
 	mutex  sync.Mutex
 	routes map[string]route
@@ -98,6 +99,7 @@ func New(options Options) *Transport {
 	return &Transport{
 		options: options, messages: messages, keys: keys, routes: map[string]route{},
 		ed25519Messages: &messageBuilder{domain: options.Domain, signer: options.Signer.GetEd25519Signer(), lookupTXT: messages.lookupTXT, clock: messages.clock},
+		queryPacer:      newQueryPacer(options.Network.Clock()),
 		smtp:            newSMTPTransport(options.Domain, options.Network.WithSelfSignedRelays(), messages),
 	}
 }
