@@ -96,7 +96,8 @@ type domainTask struct {
 	err       error
 }
 
-// Answer returns the Domains and Answers for request, which must be valid.
+// Answer returns the Domains and Answers for request, which must be valid. One of the relay itself may have
+// any number of domains, and api.MaxDeliveryIDs for each.
 func (s *Service) Answer(ctx context.Context, owner address.Address, request api.DeliveryRequest) (api.DeliveryReport, error) {
 	for _, query := range request.Queries {
 		receivedQueryCount.Add(len(query.IDs))

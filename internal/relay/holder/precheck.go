@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/relay/counter"
+	"example.org/vostok/internal/relay/queue"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/timing"
 )
@@ -41,12 +43,58 @@ func (s *Service) mayRepeatAny(t *task, now time.Time) bool {
 	return false
 }
 
+// maxPrecheckQueries bounds the queries of one request, which takes a round trip to each of their relays.
+const maxPrecheckQueries = 4 * api.MaxDeliveryIDs
+
 // precheck is the queries of the tasks that may repeat an update. They share their requests to each relay.
 type precheck struct {
 	tasks   []*task
 	queries []api.DeliveryQuery
 	// sources has an element for each of queries.
 	sources []querySource
+}
+
+// isFull leaves room for the queries of the last task.
+func (c *precheck) isFull() bool { return len(c.queries) >= maxPrecheckQueries-api.MaxDeliveryIDs/4 }
+
+// addGroup adds the held recipients of entry that have an ID.
+func (c *precheck) addGroup(reader store.Reader, t *task, entry group) error {
+	contents, err := reader.GetBlob(entry.blob)
+	if err != nil || entry.isLegacy { // A legacy group has no IDs.
+		return err
+	}
+	tags := make([]release.Tag, 0, entry.recipientCount)
+	for _, target := range entry.destinations {
+		for _, each := range target.recipients {
+			tags = append(tags, each.getDeliveryTag())
+		}
+	}
+	ids := make([]api.DeliveryID, len(tags))
+	return queue.StoredUpdate{Contents: contents, Selected: entry.selectHeld()}.VisitRecipients(func(recipient address.Address, id api.DeliveryID) {
+		if ids[0] = id; !id.IsZero() {
+			c.queries, c.sources = append(c.queries, api.DeliveryQuery{Address: recipient, IDs: ids[:1:1]}), append(c.sources, querySource{t, tags[0]})
+		}
+		ids, tags = ids[1:], tags[1:]
+	})
+}
+
+// splitQueries yields requests that keep within maxPrecheckQueries, and within api.MaxDeliveryIDs for each relay.
+func splitQueries(queries []api.DeliveryQuery) iter.Seq[[]api.DeliveryQuery] {
+	return func(yield func([]api.DeliveryQuery) bool) {
+		for len(queries) > 0 {
+			countsByDomain, count := map[string]int{}, 0
+			for ; count < min(len(queries), maxPrecheckQueries); count++ {
+				domain := queries[count].Address.Domain()
+				if countsByDomain[domain]++; countsByDomain[domain] > api.MaxDeliveryIDs {
+					break
+				}
+			}
+			if !yield(queries[:count]) {
+				return
+			}
+			queries = queries[count:]
+		}
+	}
 }
 
 type querySource struct {
@@ -64,16 +112,8 @@ func (s *Service) addQueries(ctx context.Context, check *precheck, t *task, canQ
 		if len(entry.destinations) == 0 {
 			continue
 		}
-		_ = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error { // The commit reports a blob that cannot be read.
-			held, err := loadHeldGroup(reader, entry)
-			for _, each := range held.Recipients {
-				if !each.ID.IsZero() {
-					check.queries = append(check.queries, api.DeliveryQuery{Address: each.Address, IDs: []api.DeliveryID{each.ID}})
-					check.sources = append(check.sources, querySource{t, each.GetDeliveryTag()})
-				}
-			}
-			return err
-		})
+		// The commit reports a blob that cannot be read.
+		_ = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error { return check.addGroup(reader, t, entry) })
 	}
 }
 
@@ -85,7 +125,7 @@ func (s *Service) runPrecheck(ctx context.Context, check precheck) {
 	ctx, cancel := context.WithTimeout(ctx, s.clock.ToRealDuration(check.tasks[0].leaseEnd.Sub(s.clock.Now())/2))
 	defer cancel()
 	stored, isBusy, sources := map[*task][]release.Tag{}, map[*task]bool{}, check.sources
-	for queries := range slices.Chunk(check.queries, api.MaxDeliveryIDs) {
+	for queries := range splitQueries(check.queries) {
 		report, _ := s.options.QueryDeliveries(ctx, address.UpdateSender(s.options.Domain), api.DeliveryRequest{Queries: queries})
 		for index, query := range queries {
 			answer, t, tag := api.DeliveryAnswer{Status: api.DeliveryRetryAfter}, sources[index].task, sources[index].tag

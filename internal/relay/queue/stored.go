@@ -4,7 +4,9 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"strings"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/relay/envelope"
 	"example.org/vostok/internal/relay/store"
@@ -77,6 +79,31 @@ func (u StoredUpdate) Unpack() (envelope.Envelope, error) {
 		e.sections[index].toMessage().appendRecipients(&message, string(e.sections[index].domain))
 	}
 	return message, nil
+}
+
+// VisitRecipients calls visit for each selected recipient, in order. It allocates once for all their addresses.
+func (u StoredUpdate) VisitRecipients(visit func(recipient address.Address, id api.DeliveryID)) error {
+	e := &entry{header: header{Content: Content{IsSliced: true}}}
+	if err := e.decodeContents(store.NewDecoder(u.Contents, rowVersion), 0); err != nil {
+		return err
+	}
+	const typicalAddressBytes = 32
+	var addresses strings.Builder
+	addresses.Grow(typicalAddressBytes * 8 * len(u.Selected))
+	index := 0
+	for _, each := range e.sections {
+		for range each.count {
+			if recipient, _ := CutRecipient(&each.packed, true); u.Selected.Contains(index) {
+				start := addresses.Len()
+				addresses.Write(recipient.Local)
+				addresses.WriteByte('@')
+				addresses.Write(each.domain)
+				visit(address.Address(addresses.String()[start:]), recipient.ID)
+			}
+			index++
+		}
+	}
+	return nil
 }
 
 // selectContents gives e the data and the selected recipients of stored. Only a section
