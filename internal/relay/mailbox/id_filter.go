@@ -214,7 +214,10 @@ func (c *idFilterCache) markAbsentIDs(f *idFilter, addressSuffix string, queries
 		chunk := queries[start:min(start+maxLockedQueries, len(queries))]
 		c.mutex.Lock()
 		f.mailboxes.Prefetch(func(yield func(string) bool) {
-			for index := 0; index < len(chunk) && yield(chunk[index].Address.Local()); index++ {
+			for _, query := range chunk {
+				if !yield(query.Address.Local()) {
+					return
+				}
 			}
 		})
 		for offset, query := range chunk {
