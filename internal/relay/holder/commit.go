@@ -68,7 +68,7 @@ func (s *Service) commitTasks(ctx context.Context, tasks []*task) {
 	}
 	for len(querying) > 0 {
 		var check precheck
-		for ; len(querying) > 0 && len(check.queries) < api.MaxDeliveryIDs*3/4; querying = querying[1:] {
+		for ; len(querying) > 0 && !check.isFull(); querying = querying[1:] {
 			s.addQueries(ctx, &check, querying[0], querying[0].excludeFullDomains(destinations.canQueue), s.clock.Now())
 		}
 		s.runPrecheck(ctx, check)
