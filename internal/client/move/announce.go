@@ -374,10 +374,9 @@ func (p *reconciliation) uploadPending(ctx context.Context) (failure, err error)
 				return nil, err
 			}
 			if step.IfStored != nil && api.HasCode(answer.Err, api.CodeConflict) {
-				// The plan rests on outdated answers.
-				p.created, p.answers = "", slices.DeleteFunc(p.answers, func(earlier announce.Answer) bool { return earlier.Mailbox == step.Mailbox })
-				p.askRelays(ctx, []announce.Mailbox{step.Mailbox})
-				p.evidence.ApplyConflict(step.Mailbox)
+				if hasChanged, err := p.recoverFromConflict(ctx, step.Mailbox); err != nil || hasChanged {
+					return errors.New("your contacts have changed during the upload"), err
+				}
 				break
 			}
 			if served = append(served, step.Mailbox.Address); answer.Err != nil && !answer.IsUnsupported() && !step.IsOptional {
@@ -400,6 +399,27 @@ func (p *reconciliation) uploadPending(ctx context.Context) (failure, err error)
 		}
 	}
 	return cmp.Or(p.assessment.DescribeAwaitedRedirect(), failure, errNoHolder), nil
+}
+
+// recoverFromConflict follows a conditional upload that holder has refused. All that the plan rests on is outdated then: the
+// sibling that has written there has written to the other holders too, and Run may have learned the addresses that it knows.
+func (p *reconciliation) recoverFromConflict(ctx context.Context, holder announce.Mailbox) (hasChangedContacts bool, err error) {
+	if hasChangedContacts, err = p.reloadContacts(ctx); err != nil || hasChangedContacts {
+		return hasChangedContacts, err
+	}
+	var outdated []announce.Mailbox
+	p.created, p.answers = "", slices.DeleteFunc(p.answers, func(earlier announce.Answer) bool {
+		isOutdated := earlier.Mailbox == holder || earlier.Err == nil && p.account.State.HasSiblings()
+		if isOutdated {
+			outdated = append(outdated, earlier.Mailbox)
+		}
+		return isOutdated
+	})
+	p.askRelays(ctx, outdated)
+	p.evidence.ApplyConflict(holder)
+	p.assess()
+	p.identifySiblingAddresses(ctx)
+	return false, nil
 }
 
 // sendUpload repeats a request that fails without a reply once, so that one lost packet
