@@ -155,16 +155,7 @@ func startTakeoverRun(b *testing.B) *takeoverRun {
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, processes.Stop(context.Background())) })
 	r := &takeoverRun{b: b, processes: processes, relays: startRelays(b, processes), template: newUploadBuilder(b).template, seed: mathrand.Uint64()}
-	// relay.Seed would write a store that an earlier release cannot open.
-	for relayIndex := range takeoverRelayCount {
-		r.expectedMovers[relayIndex] = make([][]uint32, countMailboxes(relayIndex))
-		r.runClients(takeoverWorkerCount, 0, func(ctx context.Context, client *api.Client, first int) (err error) {
-			for index := first; index < countMailboxes(relayIndex) && err == nil; index += takeoverWorkerCount {
-				_, err = client.CreateAccount(ctx, buildLogin(relayIndex, index))
-			}
-			return err
-		})
-	}
+	r.createMailboxes()
 	for mover := range b.N {
 		for _, contact := range r.listContacts(mover) {
 			if contact.relayIndex != deadHolderIndex {
@@ -176,6 +167,30 @@ func startTakeoverRun(b *testing.B) *takeoverRun {
 	require.NoError(b, processes.WaitUntilSettled(b.Context()))
 	require.NoError(b, processes.LimitCores(*relayCoreCount))
 	return r
+}
+
+// createMailboxes signs up, because relay.Seed would write a store that an earlier release cannot open.
+func (r *takeoverRun) createMailboxes() {
+	// A sign-up waits for a commit, so each relay needs many connections.
+	const accountsPerConnection = 400
+	clients, ctx := errgroup.WithContext(r.b.Context())
+	for relayIndex := range takeoverRelayCount {
+		r.expectedMovers[relayIndex] = make([][]uint32, countMailboxes(relayIndex))
+		for first := 0; first < countMailboxes(relayIndex); first += accountsPerConnection {
+			clients.Go(func() error {
+				index, end := first, min(first+accountsPerConnection, countMailboxes(relayIndex))
+				return r.runClient(ctx, func(client *api.Client) error {
+					for ; index < end; index++ {
+						if _, err := client.CreateAccount(ctx, buildLogin(relayIndex, index)); err != nil {
+							return err
+						}
+					}
+					return nil
+				})
+			})
+		}
+	}
+	require.NoError(r.b, clients.Wait())
 }
 
 // listContacts returns the same uploadSize distinct contacts in each call for mover.
@@ -223,8 +238,7 @@ func (r *takeoverRun) buildUpload(mover int, contacts []syntheticContact) api.Up
 	return upload
 }
 
-// runClients calls work with each index below count, each on a new connection, and at most perSecond times a second
-// unless that is 0. It repeats a call that the relay has deferred.
+// runClients calls work with each index below count, as runClient does, and at most perSecond times a second unless that is 0.
 func (r *takeoverRun) runClients(count int, perSecond float64, work func(ctx context.Context, client *api.Client, index int) error) {
 	clients, ctx := errgroup.WithContext(r.b.Context())
 	clients.SetLimit(takeoverWorkerCount)
@@ -232,18 +246,23 @@ func (r *takeoverRun) runClients(count int, perSecond float64, work func(ctx con
 		if perSecond > 0 {
 			sleepUntil(ctx, start.Add(time.Duration(float64(index)/perSecond*float64(time.Second))))
 		}
-		clients.Go(func() (err error) {
-			transport := r.newNetwork().NewHTTPTransport()
-			defer transport.CloseIdleConnections()
-			for deadline := time.Now().Add(releaseTimeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(time.Second) {
-				if err = work(ctx, api.NewClient(transport), index); err == nil || !isTemporary(err) {
-					break
-				}
-			}
-			return err
+		clients.Go(func() error {
+			return r.runClient(ctx, func(client *api.Client) error { return work(ctx, client, index) })
 		})
 	}
 	require.NoError(r.b, clients.Wait())
+}
+
+// runClient calls work on a new connection, and repeats it after a temporary error.
+func (r *takeoverRun) runClient(ctx context.Context, work func(*api.Client) error) (err error) {
+	transport := r.newNetwork().NewHTTPTransport()
+	defer transport.CloseIdleConnections()
+	for deadline := time.Now().Add(releaseTimeout); time.Now().Before(deadline) && ctx.Err() == nil; time.Sleep(time.Second) {
+		if err = work(api.NewClient(transport)); err == nil || !isTemporary(err) {
+			break
+		}
+	}
+	return err
 }
 
 // mismatchError is a wrong answer, which no retry may hide.
