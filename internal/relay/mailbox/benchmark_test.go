@@ -39,6 +39,7 @@ func BenchmarkDeliverSlices(b *testing.B) {
 		{"typical", 5000, 256, 0},
 		{"small-batches", 5000, 4, 0},
 		{"many-mailboxes", 200_000, 256, 0},
+		{"full-batches", 300_000, 4096, 0},
 		{"hubs", 20, 256, 0},
 		{"tenfold-data", 5000, 256, 10},
 	} {
