@@ -11,8 +11,8 @@ import (
 const (
 	pageLength   = 1 << 10
 	minSlotCount = 16
-	// prefetchLength is above the number of misses that a core can have in progress.
-	prefetchLength = 64
+	// PrefetchLength is above the number of misses that a core can have in progress.
+	PrefetchLength = 64
 )
 
 // Array is a list that grows without moving its elements. The zero value is empty.
@@ -89,10 +89,10 @@ func (t *Table[V]) Prefetch(keys iter.Seq[string]) {
 	if t.Len() == 0 {
 		return
 	}
-	var hashes [prefetchLength]uint64
+	var hashes [PrefetchLength]uint64
 	count := 0
 	for key := range keys {
-		if hashes[count], count = maphash.String(t.seed, key)>>32, count+1; count == prefetchLength {
+		if hashes[count], count = maphash.String(t.seed, key)>>32, count+1; count == PrefetchLength {
 			t.prefetchHashes(hashes[:])
 			count = 0
 		}
@@ -102,7 +102,7 @@ func (t *Table[V]) Prefetch(keys iter.Seq[string]) {
 
 // prefetchHashes has one loop for each miss. No branch depends on a value that is still being loaded.
 func (t *Table[V]) prefetchHashes(hashes []uint64) {
-	var indexes, keyStarts [prefetchLength]uint32
+	var indexes, keyStarts [PrefetchLength]uint32
 	var sum uint32
 	mask := uint64(len(t.slots) - 1)
 	for _, hash := range hashes {

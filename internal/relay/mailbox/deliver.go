@@ -14,6 +14,7 @@ import (
 	"example.org/vostok/internal/relay/account"
 	"example.org/vostok/internal/relay/counter"
 	"example.org/vostok/internal/relay/envelope"
+	"example.org/vostok/internal/relay/keytable"
 	"example.org/vostok/internal/relay/mailauth"
 	"example.org/vostok/internal/relay/store"
 )
@@ -84,6 +85,10 @@ type delivery struct {
 	now                   time.Time // on the expiry clock
 	// firstEnvelope is the envelopeCount of the first message.
 	firstEnvelope uint64
+
+	// laterMessages follow the current one. The headers of the next prefetchedCount recipients are in the processor's cache.
+	laterMessages   []envelope.Envelope
+	prefetchedCount int
 
 	// The fields for the current message. entry lacks what differs by recipient.
 	message *envelope.Envelope
@@ -165,18 +170,9 @@ func (d *delivery) run() (_ [][]envelope.Result, err error) {
 			return nil, err
 		}
 	}
-	d.headers.Prefetch(func(yield func(string) bool) {
-		for index := range d.messages {
-			for _, recipient := range d.messages[index].Recipients {
-				if !yield(recipient.Local()) {
-					return
-				}
-			}
-		}
-	})
 	results := make([][]envelope.Result, len(d.messages))
 	for index := range d.messages {
-		d.message = &d.messages[index]
+		d.message, d.laterMessages = &d.messages[index], d.messages[index+1:]
 		if err := d.deliverMessage(); err != nil {
 			return nil, err
 		}
@@ -223,6 +219,10 @@ func (d *delivery) deliverMessage() (err error) {
 	appended := &d.appended[message.Class]
 	firstAppended, firstDrained, firstKeyPacket := len(*appended), len(d.drainedUIDs), len(d.drainedKeyPackets)
 	for index, recipient := range message.Recipients {
+		if d.prefetchedCount == 0 {
+			d.prefetchHeaders(message.Recipients[index:])
+		}
+		d.prefetchedCount--
 		current, result, err := d.deliverToRecipient(index)
 		if err != nil {
 			return err
@@ -270,6 +270,23 @@ func (d *delivery) deliverMessage() (err error) {
 		d.chats = append(d.chats, chat)
 	}
 	return d.tx.ReleaseBlob(d.entry.blob, d.unusedReferences)
+}
+
+// prefetchHeaders continues with the later messages after recipients. The headers of a whole batch would
+// displace one another from the processor's cache and its TLB.
+func (d *delivery) prefetchHeaders(recipients []address.Address) {
+	var buffer [keytable.PrefetchLength]string
+	locals := buffer[:0]
+	for later := d.laterMessages; ; recipients, later = later[0].Recipients, later[1:] {
+		for _, recipient := range recipients[:min(len(recipients), cap(locals)-len(locals))] {
+			locals = append(locals, strings.TrimSuffix(string(recipient), d.addressSuffix))
+		}
+		if len(locals) == cap(locals) || len(later) == 0 {
+			break
+		}
+	}
+	d.headers.Prefetch(slices.Values(locals))
+	d.prefetchedCount = len(locals)
 }
 
 // deliverToRecipient returns the mailbox's header only if it has appended to it.

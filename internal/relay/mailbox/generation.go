@@ -94,6 +94,9 @@ func (g *generation) appendEntries(value []byte, slots []*journalSlot) error {
 	var codec entryCodec
 	row, sequence := store.NewDecoder(value, journalVersion), g.getNextSequence()
 	for index := range row.ReadCount() {
+		if slots != nil && index%keytable.PrefetchLength == 0 {
+			g.prefetchHeads(slots[index:min(index+keytable.PrefetchLength, len(slots))])
+		}
 		local, n := row.ReadSharedBytes(), codec.readNumbers(row)
 		slot := &journalSlot{}
 		if slots != nil {
@@ -121,6 +124,29 @@ func (g *generation) appendEntries(value []byte, slots []*journalSlot) error {
 		return fmt.Errorf("read journal row %d: %w", sequence, err)
 	}
 	return nil
+}
+
+// prefetchWords brings words into the processor's cache. Cache misses overlap only in a loop as short as
+// this one. It returns no useful value.
+//
+//go:noinline
+func prefetchWords(words []*uint32) (sum uint32) {
+	for _, word := range words {
+		sum += *word
+	}
+	return sum
+}
+
+// prefetchHeads takes up to keytable.PrefetchLength slots.
+func (g *generation) prefetchHeads(slots []*journalSlot) {
+	var buffer [keytable.PrefetchLength]*uint32
+	heads := buffer[:0]
+	for _, slot := range slots {
+		if slot.generationID == g.id {
+			heads = append(heads, g.heads.At(slot.mailbox))
+		}
+	}
+	prefetchWords(heads)
 }
 
 // removeLastRow visits every mailbox, which takes a millisecond on the largest relays.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.org/vostok/internal/api"
+	"example.org/vostok/internal/relay/keytable"
 	"example.org/vostok/internal/relay/store"
 )
 
@@ -27,15 +28,23 @@ func (g *generation) getBucket(mailbox uint32, deliveryID int64) *uint32 {
 	return &g.buckets[uint64(hash)*uint64(len(g.buckets))>>32]
 }
 
-// addToBuckets adds the slices from index first on. In a loop of its own, its cache misses overlap.
+// addToBuckets adds the slices from index first on.
 func (g *generation) addToBuckets(first uint32) {
 	if g.slices.Len() > maxSlicesPerBucket*len(g.buckets) {
 		g.buckets, first = make([]uint32, g.slices.Len()), 0
 	}
-	for index := first; index < uint32(g.slices.Len()); index++ {
-		if slice := g.slices.At(index); slice.deliveryID != 0 {
-			bucket := g.getBucket(slice.mailbox, slice.deliveryID)
-			slice.previousInBucket, *bucket = *bucket, index+1
+	var buffer [keytable.PrefetchLength]*uint32
+	for ; first < uint32(g.slices.Len()); first += keytable.PrefetchLength {
+		buckets := buffer[:min(g.slices.Len()-int(first), len(buffer))]
+		for offset := range buckets {
+			slice := g.slices.At(first + uint32(offset))
+			buckets[offset] = g.getBucket(slice.mailbox, slice.deliveryID)
+		}
+		prefetchWords(buckets)
+		for offset, bucket := range buckets {
+			if slice := g.slices.At(first + uint32(offset)); slice.deliveryID != 0 {
+				slice.previousInBucket, *bucket = *bucket, first+uint32(offset)+1
+			}
 		}
 	}
 }
