@@ -226,7 +226,7 @@ func (d *delivery) mayBeUnfetched(current handle) (isUnfetched bool, err error) 
 		// An entry of store format 2 has no key to compare.
 		mayBeCopy := d.isCurrentMessage(stored) || len(stored.deduplicationKey) == 0 && stored.IsForwardable() && stored.From == d.entry.From
 		scannedCount++
-		isUnfetched = mayBeCopy && (len(devices) > 0 || stored.IsUnfetchedChat()) || scannedCount == maxScannedEntries
+		isUnfetched = mayBeCopy && (len(devices) > 0 || stored.IsUnfetchedChat() && stored.Flags&FlagSeen == 0) || scannedCount == maxScannedEntries
 		return !isUnfetched, nil
 	})
 	return isUnfetched, err
