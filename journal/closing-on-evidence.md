@@ -35,7 +35,8 @@ Only the chosen options were built; the others were compared by argument.
 ## What stays open
 
 - Without read receipts, a relay's death within a week of a fetch still repeats the message to Delta Chat.
-- A Delta Chat user who leaves a stock relay gives no evidence, so older chat is still closed by its date.
+- A Delta Chat user who leaves a stock relay, and has never sent a read receipt, gives no evidence, so older chat is still closed by its date. A ban and plain use then look the same to
+  every party. Resending would repeat 30 days of chat, with the deleted messages, at every such move.
 - Mail without IDs still depends on two clocks and on a witness. A Vostok recipient could upload the derived IDs at the upgrade too, but
   the released clients do not, and the sender cannot tell them apart, so each would get 30 days of repeats.
 - filtermail sends no bounce for a forward, so a drain cannot see that refusal.

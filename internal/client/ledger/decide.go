@@ -77,6 +77,8 @@ type Input struct {
 	Size int64
 	// MayShowRepeats is true if the recipient may use Delta Chat, which shows a deleted message again if that is repeated after two days.
 	MayShowRepeats bool
+	// IsUnread is true if such a recipient has sent read receipts, but only for earlier messages, and this one asks for one.
+	IsUnread bool
 
 	OwnRelays OwnRelays
 	Domains   Domains

@@ -228,6 +228,14 @@ func TestDecide(t *testing.T) {
 			s.moveRecipientAfter(2*day, false)
 			s.applyAnswers(absent)
 		}, outcome{state: StateClosed}},
+		{"a move of Delta Chat from a running stock relay repeats what follows the last read receipt", func(s *scenario) {
+			s.input.MayShowRepeats, s.input.IsUnread = true, true
+			s.handOverDelivery()
+			s.moveRecipientAfter(2*day, false)
+			s.applyAnswers(absent)
+			s.advanceClock(ForwardDelay)
+			s.applyAnswers(absent)
+		}, sentToNewAddress},
 		{"a move of Vostok from a running stock relay repeats what the new relay does not know", func(s *scenario) {
 			s.handOverDelivery()
 			s.moveRecipientAfter(2*day, true)

@@ -97,7 +97,7 @@
 // A stock relay keeps no IDs. A Vostok user who leaves one uploads IDs that derive from the
 // Message-IDs that they have, and the query asks for that ID too. Delta Chat gives no such
 // evidence. Its chat is closed if the stock relay still runs, and took it more than a day before
-// both the date of the list and the answer.
+// both the date of the list and the answer, unless it follows the last message with a read receipt.
 //
 // # Hidden moves
 //

@@ -73,9 +73,10 @@ func (d *decider) isWaitingForFormerRelay() bool {
 }
 
 // isAssumedFetched reports whether a recipient who may show a repeat again has left a stock relay that still runs, long after it took
-// the delivery. No query can tell whether they have fetched it, but they were online to move.
+// the delivery. No query can tell whether they have fetched it, but they were online to move. That relay may have
+// banned them, so a missing read receipt overrules this.
 func (d *decider) isAssumedFetched() bool {
 	former, isListed := d.findListed(d.Receipt.Address)
-	return d.input.MayShowRepeats && d.Receipt.IsHandover() && !isListed && d.precedesMove() &&
+	return d.input.MayShowRepeats && !d.input.IsUnread && d.Receipt.IsHandover() && !isListed && d.precedesMove() &&
 		d.getReceiptDomainState() != api.DomainUnknown && !d.input.Domains.isUnreachable(former)
 }

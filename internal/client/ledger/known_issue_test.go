@@ -22,7 +22,7 @@ func TestKnownIssueDeadRelayRepeatsWhatDeltaChatHasFetched(t *testing.T) {
 	require.NotEmpty(t, s.SendTo, "the issue is fixed")
 }
 
-// The stock relay has banned the user with the message in the mailbox, which no answer shows.
+// The stock relay has banned the user with the message in the mailbox, which no answer shows. The user has sent no read receipt.
 func TestKnownIssueDeltaChatLeavesAStockRelayWithUnfetchedChat(t *testing.T) {
 	s := newScenario(t)
 	s.input.MayShowRepeats = true

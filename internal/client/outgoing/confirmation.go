@@ -1,6 +1,7 @@
 package outgoing
 
 import (
+	"cmp"
 	"slices"
 
 	"example.org/vostok/internal/client/chat"
@@ -25,11 +26,12 @@ func (c *Service) ApplyConfirmations(tx *store.Tx, received *pgpmime.Received) e
 	messages, err := chat.ListAnsweredRequests(tx, received)
 	// A Vostok user may have other devices that lack the message, and drops a repeat anyway.
 	if mayShowRepeats(received.Sender) {
-		for _, messageID := range append(received.ListReadMessageIDs(), received.InReplyTo) {
+		readIDs := received.ListReadMessageIDs()
+		for index, messageID := range append(readIDs, received.InReplyTo) {
 			if message, found, findErr := c.findMessage(tx, messageID); findErr != nil {
 				return findErr
 			} else if found {
-				messages = append(messages, message.ID)
+				messages, err = append(messages, message.ID), cmp.Or(err, recordReadMessage(tx, sender, message.ID, index < len(readIDs)))
 			}
 		}
 	}
@@ -39,6 +41,24 @@ func (c *Service) ApplyConfirmations(tx *store.Tx, received *pgpmime.Received) e
 		}
 	}
 	return err
+}
+
+func formatLastReadStateName(contact profile.Fingerprint) string {
+	return "last_read_message " + contact.String()
+}
+
+// loadLastReadMessage returns the greatest ID of a message that contact has confirmed, or 0 if they have sent no read receipt.
+func loadLastReadMessage(tx *store.Tx, contact profile.Fingerprint) (int64, error) {
+	return profile.LoadJSONState[int64](tx, formatLastReadStateName(contact))
+}
+
+// recordReadMessage follows a read receipt for message, or else a reply to it.
+func recordReadMessage(tx *store.Tx, contact profile.Fingerprint, message int64, isReceipt bool) error {
+	last, err := loadLastReadMessage(tx, contact)
+	if err != nil || message <= last || last == 0 && !isReceipt {
+		return err
+	}
+	return profile.SaveJSONState(tx, formatLastReadStateName(contact), message)
 }
 
 func closeDelivery(tx *store.Tx, key store.DeliveryKey) error {

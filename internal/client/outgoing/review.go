@@ -48,6 +48,8 @@ type recipient struct {
 	listedAt    time.Time
 	// mayShowRepeats is as in ledger.Input.
 	mayShowRepeats bool
+	// lastReadMessage is the result of loadLastReadMessage, if mayShowRepeats.
+	lastReadMessage int64
 	// isBlocked is from the account state. The address book follows it only once the waiting mail is read.
 	isBlocked bool
 }
@@ -89,7 +91,9 @@ func (r *reviewer) getRecipient(fingerprint profile.Fingerprint) (recipient, err
 			known.addresses = append(known.addresses, ledger.ListedAddress{Address: listed, IsFlagged: known.certificate.IsFlagged(listed)})
 			err = cmp.Or(err, r.tx.LoadDomains(r.input.Domains, listed.Domain()))
 		}
-		known.mayShowRepeats = mayShowRepeats(known.certificate)
+		if known.mayShowRepeats = mayShowRepeats(known.certificate); known.mayShowRepeats && err == nil {
+			known.lastReadMessage, err = loadLastReadMessage(r.tx, fingerprint)
+		}
 	}
 	r.contacts[fingerprint] = known
 	return known, err
@@ -122,6 +126,7 @@ func (r *reviewer) decideDeliveries(message store.Message, deliveries []store.De
 		input := r.input
 		input.Key, input.Addresses, input.ListedAt, input.Answers = known.key, known.addresses, known.listedAt, r.answers[delivery.DeliveryKey]
 		input.WrittenAt, input.Size, input.MayShowRepeats = message.SentAt, estimateMinimumSize(message), known.mayShowRepeats
+		input.IsUnread = message.Kind == store.KindShown && known.lastReadMessage > 0 && message.ID > known.lastReadMessage
 		if r.account.State.IsHiddenFrom(delivery.Receipt.Address) {
 			input.ListedAt = time.Time{} // The state of that domain is not kept up to date.
 		}
