@@ -39,8 +39,6 @@ The files in `bugs/` have each fix.
 | After about 90 crashes, a restore without a witness can lower the UIDs | A cap on the skips moves the reuse to snapshots. |
 | A relay that has ever been restored defers chosen names while its only witness is dead | It is an upgrade step. |
 | With a record quota of 48 KiB, 450 invitations exceed the witnesses' hourly limit, and later copies wait for it | Each invitation rewrites one growing copy. A refusal for the size no longer holds back the others. Not run with the default quota. |
-| Beside a sibling that still runs `013c8072` and makes a hidden move, a contact who wrote before it is left out of later moves | Not attempted. The upgrade steps ask for all devices together. |
-| With a chosen password, a device that has not reached its reinstalled relay before a hidden move does not fetch the old mailbox | It cannot tell that relay from a later owner of the domain. |
 
 ## Wrong guesses
 

@@ -10,4 +10,6 @@
 
 **Test.** `TestHeldUpdateDoesNotGoToAKeyThatIsRevokedDuringTheHold`. **Cost.** Each reconciliation walks the packet headers of all certificates.
 
-**Remaining.** If the same import revokes a subkey and adds another, the held update stays encrypted to the revoked one.
+**Later.** If the same import revoked a subkey and added another, the held update stayed encrypted to the revoked one: a holder keeps the first key packet of an address.
+After each new revocation, the device now skips such a contact and then uploads them again (`TestHeldUpdateIsEncryptedAgainWhenItsSubkeyIsReplaced`). That costs two uploads per holder, and works with
+holders of `013c8072`. A tag per subkey would need one upload, but would repeat updates that are already delivered. A holder that is silent meanwhile keeps its packet until it answers.

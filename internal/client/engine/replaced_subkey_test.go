@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 
 	"example.org/vostok/client/types"
 	"example.org/vostok/internal/format/cert/certtest"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/testutil"
 )
 
@@ -28,7 +26,7 @@ func canDecryptSessionKey(t *testing.T, raw []byte, key *packet.PrivateKey) bool
 	return keyPacket.Decrypt(key, nil) == nil
 }
 
-func TestKnownIssueHeldUpdateStaysEncryptedToAReplacedSubkey(t *testing.T) {
+func TestHeldUpdateIsEncryptedAgainWhenItsSubkeyIsReplaced(t *testing.T) {
 	testutil.SkipIfShort(t)
 	relays, alice, _ := startChat(t, 3)
 	login := relays.CreateAccount(1)
@@ -49,7 +47,16 @@ func TestKnownIssueHeldUpdateStaysEncryptedToAReplacedSubkey(t *testing.T) {
 		return status.State == types.ChangeStateServed
 	})
 	updates := relays.FetchMail(login)
-	require.NotEmpty(t, updates)
-	isLeaked := slices.ContainsFunc(updates, func(raw []byte) bool { return canDecryptSessionKey(t, raw, revokedKey) })
-	knownissue.ExpectFailure(t, !isLeaked, "the revoked subkey decrypts the update")
+	require.Len(t, updates, 1)
+	require.False(t, canDecryptSessionKey(t, updates[0], revokedKey))
+	require.True(t, canDecryptSessionKey(t, updates[0], entity.Subkeys[1].PrivateKey))
+
+	require.NoError(t, entity.Subkeys[1].Revoke(packet.KeyCompromised, "", nil))
+	require.NoError(t, entity.AddEncryptionSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA, Curve: packet.Curve25519}))
+	alice.importEntity(entity, login.Address)
+	syncDevices(alice)
+	relays.Clock().Jump(time.Hour)
+	syncDevices(alice)
+	relays.WaitUntilSettled()
+	require.Len(t, relays.FetchMail(login), 1, "a revocation after the delivery has repeated the update")
 }

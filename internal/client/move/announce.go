@@ -241,19 +241,30 @@ func (p *reconciliation) announceVersion(ctx context.Context) (next time.Time, e
 	if err := p.load(ctx); err != nil || p.evidence == nil {
 		return time.Time{}, err
 	}
+	revocations, hasNewRevocations, err := p.loadRevocations()
+	if err = cmp.Or(err, p.approveReachedContacts(ctx)); err != nil {
+		return time.Time{}, err
+	}
 	isNeeded, next := p.evidence.NeedsRequests(p.account, p.assessment, p.GetTimers(), p.getTime())
 	hasLostHolder, err := profile.Read(p.Profile, p.hasLostHolder)
 	if err != nil {
 		return time.Time{}, err
 	}
-	if !isNeeded && !p.IsForced && !hasLostHolder {
+	if !isNeeded && !p.IsForced && !hasLostHolder && (!hasNewRevocations || p.evidence.CheckedAt.IsZero()) {
 		return clock.Earliest(next, p.assessment.ReviewAt), p.saveIfChanged(ctx)
 	}
 	queryErr := p.gatherEvidence(ctx)
 	if _, isRelayFailure := errors.AsType[profile.RelayFailure](queryErr); queryErr != nil && !isRelayFailure {
 		return time.Time{}, queryErr
 	}
+	if err := p.approveReachedContacts(ctx); err != nil {
+		return time.Time{}, err
+	}
 	awaitsFailover, wasPublished := p.endHoldAfterLostBurst(ctx), p.evidence.IsPublished(p.account)
+	withdrawalFailure, err := p.withdrawRevokedKeys(ctx, revocations, hasNewRevocations)
+	if err != nil {
+		return time.Time{}, err
+	}
 	failure, err := p.uploadPending(ctx)
 	if err == nil && p.assessment.IsDueOnDevice(p.getTime()) {
 		failure, err = p.sendFromDevice(ctx)
@@ -273,7 +284,7 @@ func (p *reconciliation) announceVersion(ctx context.Context) (next time.Time, e
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return time.Time{}, err
 	}
-	if p.evidence.Finish(p.assessment, cmp.Or(failure, queryErr), p.GetTimers(), p.getTime()); needsCheck || awaitsFailover {
+	if p.evidence.Finish(p.assessment, cmp.Or(failure, withdrawalFailure, queryErr), p.GetTimers(), p.getTime()); needsCheck || awaitsFailover {
 		p.evidence.RequestCheck(p.GetTimers(), p.getTime())
 	}
 	p.assess()
