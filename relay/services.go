@@ -179,7 +179,7 @@ func (s *Server) buildServices(ctx context.Context) (*services, error) {
 	if err := s.buildMailboxServices(ctx, set); err != nil {
 		return nil, err
 	}
-	if err := s.buildDeliveryServices(ctx, set); err != nil {
+	if err := s.loadMailboxesAndQueue(ctx, set); err != nil {
 		return nil, err
 	}
 	s.buildDrainServices(set)

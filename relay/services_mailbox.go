@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/clock"
@@ -46,11 +48,19 @@ func (s *Server) buildMailboxServices(ctx context.Context, set *services) error 
 		RunLookups: set.gate.RunLookups, DeleteChatMarks: federation.DeleteChatMarks,
 	}
 	set.mailboxes = mailbox.New(dependencies)
-	if err := errors.Join(s.store.View(ctx, importer.CheckFinished), s.skipReservedUIDs(ctx), set.mailboxes.Load(ctx)); err != nil {
+	set.routes = append(set.routes, httpd.FetchedIDsAPI{Store: s.store, Mailboxes: set.mailboxes, Gate: set.gate}.ListRoutes()...)
+	return errors.Join(s.store.View(ctx, importer.CheckFinished), s.skipReservedUIDs(ctx))
+}
+
+// loadMailboxesAndQueue runs the two long loads of a start concurrently. The queue uses the mailboxes only once it runs.
+func (s *Server) loadMailboxesAndQueue(ctx context.Context, set *services) error {
+	loads, ctx := errgroup.WithContext(ctx)
+	loads.Go(func() error { return set.mailboxes.Load(ctx) })
+	loads.Go(func() error { return s.buildDeliveryServices(ctx, set) })
+	if err := loads.Wait(); err != nil {
 		return err
 	}
 	s.recordUIDSkip(set.mailboxes.GetUIDSkip())
-	set.routes = append(set.routes, httpd.FetchedIDsAPI{Store: s.store, Mailboxes: set.mailboxes, Gate: set.gate}.ListRoutes()...)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/relay/store"
@@ -14,6 +15,9 @@ import (
 // ends with its Selection.
 // Updates come in floods, which outlast a memtable, so their limit is maxInlineUpdateBytes.
 const maxInlineEntryBytes, maxInlineUpdateBytes = 8 << 10, 2 << 10
+
+// A start decodes maxLoadedRows of tableLog at a time, on maxConcurrentLoads goroutines.
+const maxLoadedRows, maxConcurrentLoads = 64, 16
 
 func buildLogKey(sequence uint64) store.Key { return store.NewKey(tableLog).AppendUint64(sequence) }
 
@@ -82,20 +86,58 @@ func deleteLogRow(tx *store.Tx, item *logItem) error {
 	return errors.Join(releaseBlob(tx, item.blob), releaseBlob(tx, item.body))
 }
 
+// loadedRow is a row of tableLog with the results of decodeLogRow.
+type loadedRow struct {
+	sequence uint64
+	value    []byte
+	entry    *entry
+	blob     store.BlobID
+	err      error
+}
+
 // loadLog fills the windows. It returns the entries whose contents no node can repair.
 func (q *Queue) loadLog(reader store.Reader, now time.Time) (damaged []*entry, err error) {
-	err = scanTable(reader, tableLog, func(key *store.KeyDecoder, value []byte) error {
-		e, blob, err := q.decodeLogRow(slices.Clone(value), reader.GetBlob)
-		if errors.Is(err, store.ErrBlobLost) || errors.Is(err, store.ErrBlobNotFound) || q.options.DropsUnreadable && errors.Is(err, store.ErrUnreadable) {
-			e.Ticket.Sequence = key.ReadUint64()
-			e.item, damaged = newLogItem(e, blob), append(damaged, e)
-			return nil
-		} else if err == nil {
-			q.addToWindow(e, blob, now)
+	var page []loadedRow
+	addPage := func() error {
+		q.decodeLogRows(reader, page)
+		for _, row := range page {
+			if err := row.err; errors.Is(err, store.ErrBlobLost) || errors.Is(err, store.ErrBlobNotFound) || q.options.DropsUnreadable && errors.Is(err, store.ErrUnreadable) {
+				row.entry.Ticket.Sequence = row.sequence
+				row.entry.item, damaged = newLogItem(row.entry, row.blob), append(damaged, row.entry)
+			} else if err != nil {
+				return err
+			} else {
+				q.addToWindow(row.entry, row.blob, now)
+			}
 		}
-		return err
+		page = page[:0]
+		return nil
+	}
+	err = scanTable(reader, tableLog, func(key *store.KeyDecoder, value []byte) error {
+		if page = append(page, loadedRow{sequence: key.ReadUint64(), value: slices.Clone(value)}); len(page) < maxLoadedRows {
+			return nil
+		}
+		return addPage()
 	})
+	if err == nil {
+		err = addPage()
+	}
 	return damaged, err
+}
+
+// decodeLogRows reads the blobs of rows concurrently. A new leader serves nothing until it has thousands
+// of them, which may be on disk.
+func (q *Queue) decodeLogRows(reader store.Reader, rows []loadedRow) {
+	var readers sync.WaitGroup
+	for first := range min(maxConcurrentLoads, len(rows)) {
+		readers.Go(func() {
+			for index := first; index < len(rows); index += maxConcurrentLoads {
+				row := &rows[index]
+				row.entry, row.blob, row.err = q.decodeLogRow(row.value, reader.GetBlob)
+			}
+		})
+	}
+	readers.Wait()
 }
 
 func isDamage(err error) bool {
