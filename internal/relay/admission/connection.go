@@ -27,6 +27,7 @@ const (
 // connection is a connection that LimitListener has accepted.
 type connection struct {
 	net.Conn
+	peer.RecordJoiner
 	gate    *Gate
 	service network.Service
 	origin  origin
@@ -104,6 +105,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 	return count, err
 }
+
+func (c *connection) Write(data []byte) (int, error) { return c.WriteRecord(c.Conn, data) }
 
 func (c *connection) readMetered(buffer []byte) (int, error) {
 	meteredBytes := c.meteredBytes.Load()

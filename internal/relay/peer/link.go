@@ -248,7 +248,7 @@ func (l *link) call(ctx context.Context, kind Kind, payload Payload) (Response, 
 		case isOnlyCall && payload.getLength() < recordBytes: // The socket has room.
 			writeRequest()
 		default:
-			go writeRequest()
+			l.service.handlerPool.Go(writeRequest)
 		}
 		select {
 		case response := <-call.responses:
@@ -288,6 +288,7 @@ func (l *link) writeFrame(frame header, payload Payload) {
 		writer = payload.Memory.Writer(writer, func() { l.close(budget.ErrStalled) })
 	}
 	copiedCount := min(len(payload.Head), recordBytes-headerBytes)
+	l.joinRecords(headerBytes + len(payload.Head))
 	_, err := writer.Write(append(frame.appendTo(buffer[:0]), payload.Head[:copiedCount]...))
 	if err == nil && copiedCount < len(payload.Head) {
 		_, err = writer.Write(payload.Head[copiedCount:])

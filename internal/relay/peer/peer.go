@@ -173,7 +173,7 @@ type Service struct {
 	idleHTTP    *pool.Pool[*httpConnection]
 	// idleLinks has the links for large requests.
 	idleLinks *pool.Pool[*link]
-	// handlerPool serves the small requests.
+	// handlerPool serves the small requests, and writes those of this side that may block.
 	handlerPool stack.Pool
 
 	mutex sync.Mutex

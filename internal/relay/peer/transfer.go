@@ -43,11 +43,7 @@ type linkWriter link
 
 func (w *linkWriter) Write(data []byte) (int, error) {
 	defer w.writeDeadline.Store(0)
-	var output io.Writer = w.stream
-	if socket, isOpened := w.stream.NetConn().(*linkSocket); isOpened && len(data) > recordBytes {
-		output = joiningWriter{w.stream, socket}
-	}
-	return writeInSteps(output, data, func() error {
+	return writeInSteps(w.stream, data, func() error {
 		w.writeDeadline.Store(time.Now().Add(ProgressTimeout).UnixNano())
 		return nil
 	})
