@@ -177,16 +177,23 @@ func computeList(changes []Change) []address.Address {
 
 // ListRemovedAddresses returns the addresses that the account once had and that
 // are not in the relay list, newest first.
-func (s *State) ListRemovedAddresses() []address.Address {
-	isListed := map[address.Address]bool{}
+func (s *State) ListRemovedAddresses() (removed []address.Address) {
+	for _, login := range s.ListRemovedLogins() {
+		removed = append(removed, login.Address)
+	}
+	return removed
+}
+
+// ListRemovedLogins returns the last login of each of ListRemovedAddresses.
+func (s *State) ListRemovedLogins() (removed []api.Credentials) {
+	isListed := make(map[address.Address]bool, len(s.Changes))
 	for _, current := range s.ListAddresses() {
 		isListed[current] = true
 	}
-	var removed []address.Address
 	for _, change := range slices.Backward(s.Changes) {
 		for _, added := range change.Added {
 			if !isListed[added.Address] {
-				isListed[added.Address], removed = true, append(removed, added.Address)
+				isListed[added.Address], removed = true, append(removed, added)
 			}
 		}
 	}

@@ -18,9 +18,8 @@ func (a *Account) ListMailboxes() []Mailbox {
 		login, _ := a.State.FindCredentials(current)
 		mailboxes = append(mailboxes, Mailbox{Credentials: login})
 	}
-	for _, removed := range a.State.ListRemovedAddresses() {
-		if !a.Progress.Drains[removed].Ended {
-			login, _ := a.State.FindCredentials(removed)
+	for _, login := range a.State.ListRemovedLogins() {
+		if !a.Progress.Drains[login.Address].Ended {
 			mailboxes = append(mailboxes, Mailbox{Credentials: login, Draining: true})
 		}
 	}

@@ -82,7 +82,10 @@ func (c *Service) requestDrain(ctx context.Context, a *announce.Account, obligat
 	// repeat it unless their lookup returns the new list.
 	if len(obligation.Goal.Request.ForwardTo) > 0 && !slices.Contains(a.State.GetLastListChange().Removed, obligation.Login.Address) {
 		writeLocator()
-		ctx = profile.WithAsyncRoute(ctx) // The list of this relay's uploads must not wait for the commit.
+	}
+	// The relay may hold the upload of an earlier change, and the requests about that must not wait for this commit.
+	if len(a.State.Changes) > 2 {
+		ctx = profile.WithAsyncRoute(ctx)
 	}
 	crashpoint.Reach("client.drain.before-request")
 	// A relay that is merely busy says when to return. An order would add to its load.

@@ -1,12 +1,10 @@
 package engine
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
 	"example.org/vostok/client/types"
-	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/client/automove"
 	"example.org/vostok/internal/client/locate"
 	"example.org/vostok/internal/client/move"
@@ -16,7 +14,8 @@ import (
 
 // Move is the method of package client, which also confirms the drains.
 func (c *Client) Move(ctx context.Context, relay string, options types.MoveOptions) (types.ChangeResult, error) {
-	return c.changeList(ctx, changeOptions{onlyRelay: relay}, func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveMove(ctx, relay, options) })
+	change := changeOptions{onlyRelay: relay, mayPostponeDrains: !options.NoForward && !options.RetireLocator}
+	return c.changeList(ctx, change, func(ctx context.Context) (*move.SavedChange, error) { return c.Moves.SaveMove(ctx, relay, options) })
 }
 
 // AddAddress is the method of package client, which also confirms the drains.
@@ -52,6 +51,9 @@ type changeOptions struct {
 	onlyRelay string
 	// hasFetched says that the caller has applied the waiting mail.
 	hasFetched bool
+	// mayPostponeDrains enables changeRefresh.readDuring. A hidden move does not set it, because the
+	// contacts at the time of its save decide who gets the new address.
+	mayPostponeDrains bool
 }
 
 // changeList fetches before save runs, so that the connection to each mailbox also carries
@@ -61,38 +63,21 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 	ctx, cancel := context.WithCancel(profile.WithSkipList(ctx, skipped))
 	defer cancel()
 	defer c.HTTPTransport.CloseIdleConnections()
-	var unreadErr error
-	refresh := func() error {
-		if options.hasFetched {
-			return nil
-		}
-		result, err := c.refreshNewMailboxes(ctx, refreshForChange, refreshLoginTimeout, skipped)
-		unreadErr = cmp.Or(unreadErr, result.unreadErr)
-		return err
-	}
+	refresh := &changeRefresh{client: c, skipped: skipped, options: options}
 	if err := c.Moves.WaitForAdmission(ctx, options.onlyRelay); err != nil {
 		return types.ChangeResult{}, err
 	}
-	if err := refresh(); err != nil {
+	if err := refresh.readBeforeSave(ctx); err != nil {
 		return types.ChangeResult{}, err
 	}
-	if domain, err := address.ParseRelay(options.onlyRelay); err == nil {
-		ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
-		if err != nil {
-			return types.ChangeResult{}, err
-		}
-		skipped.Exempt(domain)
-		for _, relay := range ownRelays.Relays {
-			if relay.IsFailing() {
-				skipped.Add(relay.Address.Domain())
-			}
-		}
+	if err := refresh.skipFailingRelays(); err != nil {
+		return types.ChangeResult{}, err
 	}
 	// The account record may name further mailboxes.
-	if err := c.Moves.MergeAccountRecord(ctx); err != nil {
+	if err := c.Records.ReadAccountRecord(ctx); err != nil {
 		return types.ChangeResult{}, err
 	}
-	if err := refresh(); err != nil {
+	if err := refresh.readBeforeSave(ctx); err != nil {
 		return types.ChangeResult{}, err
 	}
 	ownRelays, err := profile.Read(c.Profile, (*store.Tx).LoadOwnRelays)
@@ -100,7 +85,7 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 		return types.ChangeResult{}, err
 	}
 	c.LogFailure(ctx, "renew the pins of the relays", c.renewRelayPins(ctx, ownRelays))
-	saved, err := save(ctx)
+	saved, err := refresh.readDuring(ctx, save)
 	if err != nil {
 		return types.ChangeResult{}, err
 	}
@@ -119,8 +104,8 @@ func (c *Client) changeList(ctx context.Context, options changeOptions, save fun
 	})
 	result := c.confirmResult(ctx, saved.GetResult(ctx, err))
 	// The unread mail may have a contact's new address. The updates are uploaded anyway, since the relay may be why the user moves.
-	if result.State == types.ChangeStateQueued && unreadErr != nil {
-		result.State, result.Problem = types.ChangeStateSaved, unreadErr.Error()
+	if result.State == types.ChangeStateQueued && refresh.unreadErr != nil {
+		result.State, result.Problem = types.ChangeStateSaved, refresh.unreadErr.Error()
 	}
 	return result, nil
 }

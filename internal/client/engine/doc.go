@@ -15,7 +15,8 @@
 // Before a message or a change, the device reads each mailbox that accepts its login, up to the
 // mail that was there at that time. Only the login has a short timeout. A fetch that breaks off,
 // or that the disk stops, leaves messages queued and a change in the state "saved"; see
-// findUnreadMail. A mailbox that accepts no login delays nothing.
+// findUnreadMail. A mailbox that accepts no login delays nothing. A move that is not hidden reads the drains that
+// forward to its mailboxes while it saves the change, and before it uploads the updates.
 //
 // A mail to several of the user's addresses is stored once. One above 256 KiB is also
 // downloaded once, apart from its start: a copy is skipped if it begins like a mail that was

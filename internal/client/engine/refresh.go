@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -70,8 +71,10 @@ func (c *Client) hasJustRefreshed() bool {
 	return last != nil && time.Since(*last) < sendRefreshInterval
 }
 
-// refreshNewMailboxes is refresh for the mailboxes that skipped has not visited. It adds the relays that hang to skipped.
-func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose, loginTimeout time.Duration, skipped *profile.SkipList) (result refreshResult, err error) {
+// refreshNewMailboxes is refresh for the mailboxes that skipped has not visited, other than excluded. It adds the relays that hang to skipped.
+func (c *Client) refreshNewMailboxes(
+	ctx context.Context, purpose refreshPurpose, loginTimeout time.Duration, skipped *profile.SkipList, excluded ...profile.Address,
+) (result refreshResult, err error) {
 	if _, err := c.Records.ExpireDrains(ctx); err != nil {
 		return result, err
 	}
@@ -100,7 +103,7 @@ func (c *Client) refreshNewMailboxes(ctx context.Context, purpose refreshPurpose
 	for _, mailbox := range mailboxes {
 		_, isFollowed := c.followedMailboxes.Load(mailbox.Address)
 		switch {
-		case mailbox.Closing || !fetcher.skipped.Visit(mailbox.Address):
+		case mailbox.Closing || slices.Contains(excluded, mailbox.Address) || !fetcher.skipped.Visit(mailbox.Address):
 		case isSend && !isFollowed && !ownRelays.IsWorking(mailbox.Address) && ownRelays.HasWorkingRoute():
 			fetcher.skipped.Add(mailbox.Address.Domain())
 		default:

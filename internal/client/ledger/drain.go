@@ -101,6 +101,11 @@ func (d Drain) isFailing() bool { return d.Failure.Reason != "" }
 // IsUnsupported reports whether the relay has answered that it has no drains.
 func (d Drain) IsUnsupported() bool { return d.Unanswered > 0 && !d.isFailing() }
 
+// IsForwardingTo reports whether the relay has confirmed, without a problem, that it forwards to the list of version.
+func (d Drain) IsForwardingTo(version uint32) bool {
+	return d.Forwarding && d.OrderedVersion == version && !d.IsMailed && !d.IsDue && !d.isFailing() && d.Problem == ""
+}
+
 // NeedsDevice reports whether forwarding would not start, or would go to an outdated
 // list, if all devices went offline.
 func (d Drain) NeedsDevice(goal DrainGoal) bool {

@@ -183,9 +183,9 @@ func (p *reconciliation) askRelay(ctx context.Context, mailbox announce.Mailbox)
 	switch {
 	case len(relays) == 0, isFinished, mailbox.Draining && p.account.State.IsHiddenFrom(mailbox.Address):
 		return answer
-	case p.hasSaved && p.hasCarriedChange(mailbox):
+	case p.hasSaved && p.proxy.CountReached(mailbox.Address, relays) >= min(len(relays), api.LeaseQuorum):
 		return answer // The version is new, so it has no progress record.
-	case p.savedVersion == p.evidence.Version && p.account.State.HasLease() && slices.ContainsFunc(p.account.ListMailboxes(), p.hasCarriedChange),
+	case p.savedVersion == p.evidence.Version && p.account.State.HasLease() && p.proxy.HasReached(relays, api.LeaseQuorum),
 		mailbox.Draining && len(answer.Uploads) == 0 && p.hasUsableAnswer():
 		answer.IsUnprobed = true // Another relay reaches the same records.
 		return answer
@@ -193,12 +193,6 @@ func (p *reconciliation) askRelay(ctx context.Context, mailbox announce.Mailbox)
 		return answer
 	}
 	return p.readRecords(ctx, answer)
-}
-
-// hasCarriedChange reports whether the relay of mailbox has taken the account record to enough record relays for a lease.
-func (p *reconciliation) hasCarriedChange(mailbox announce.Mailbox) bool {
-	relays := p.account.State.ListRecordRelays()
-	return p.proxy.CountReached(mailbox.Address, relays) >= min(len(relays), api.LeaseQuorum)
 }
 
 // probeHolders calls readRecords for the relays whose connection to the record relays decides who gets the upload, and

@@ -20,7 +20,7 @@
 // siblings also keeps a long poll. A device with only stock relays mails the state to itself,
 // with the header field vostok-account-sync.
 //
-// A change writes the account record and the release record in one exchange. If two record
+// A change first only reads the account record, and then writes it and the release record in one exchange. If two record
 // relays confirm that, the copy for a new relay travels with the upload, because only a device
 // that has the change reads it.
 //

@@ -31,6 +31,9 @@ func (p *RecordProxy) MergeAccountRecord(ctx context.Context, scope announce.Rea
 		}
 		now := c.GetCorrectedTime(a)
 		hosts, next := a.PlanAccountMerge(c.GetTimers(), announce.ReadNone, now)
+		if p.isReadOnly {
+			hosts = nil
+		}
 		if scope != announce.ReadNone {
 			forced, _ := a.PlanAccountMerge(c.GetTimers(), scope, now)
 			hosts = slices.DeleteFunc(forced, func(host string) bool { return slices.Contains(asked, host) && !slices.Contains(hosts, host) })
@@ -55,6 +58,16 @@ func (p *RecordProxy) MergeAccountRecord(ctx context.Context, scope announce.Rea
 		}
 	}
 	return c.Clock.Now(), nil
+}
+
+// ReadAccountRecord is MergeAccountRecord without the writes, for a caller whose change would replace them.
+func (c *Service) ReadAccountRecord(ctx context.Context) error {
+	proxy := c.NewRecordProxy()
+	proxy.isReadOnly = true
+	ctx, cancel := context.WithTimeout(ctx, proxy.GetMergeTimeout())
+	defer cancel()
+	_, err := proxy.MergeAccountRecord(ctx, announce.ReadOwn)
+	return err
 }
 
 // MergeCopies runs one round on hosts with the state of a, which need not be stored.
@@ -85,7 +98,9 @@ func (p *RecordProxy) MergeCopies(ctx context.Context, a *announce.Account, host
 		isTrusted := slices.ContainsFunc(candidates, func(candidate announce.Mailbox) bool { return candidate.Address.Domain() == domain })
 		if index := slices.Index(hosts, domain); index >= 0 && !isTrusted {
 			hosts = slices.Delete(hosts, index, index+1)
-			startRound(p.client.NewRecordProxy(), []string{domain}, []announce.Mailbox{mailbox})
+			direct := p.client.NewRecordProxy()
+			direct.isReadOnly = p.isReadOnly
+			startRound(direct, []string{domain}, []announce.Mailbox{mailbox})
 		}
 	}
 	if len(hosts) > 0 {
@@ -116,6 +131,16 @@ func (p *RecordProxy) BuildPostponedWrite(a *announce.Account, host string) (*ap
 	}
 	return &api.RecordOperation{Relay: host, Key: keys.signer.Key(), Write: &sealed, IfSequence: &known.Sequence},
 		announce.CopyResult{Host: host, State: a.State.Clone(), Sequence: sealed.Sequence}, err
+}
+
+// HasReached reports whether CountReached is at least count for any mailbox.
+func (p *RecordProxy) HasReached(hosts []string, count int) bool {
+	for mailbox := range p.reached {
+		if p.CountReached(mailbox, hosts) >= count {
+			return true
+		}
+	}
+	return false
 }
 
 // CountReached returns how many of hosts have answered the relay of mailbox about the

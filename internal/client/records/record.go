@@ -60,6 +60,8 @@ type RecordProxy struct {
 	// isFallback selects the fallback record instead of the account record. That is never read
 	// directly, which would show the device's IP address to a contact's relay.
 	isFallback bool
+	// isReadOnly is set by ReadAccountRecord.
+	isReadOnly bool
 }
 
 type confirmedWrite struct {

@@ -235,7 +235,7 @@ func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, host
 	var operations []api.RecordOperation
 	for _, host := range hosts {
 		operation := api.RecordOperation{Relay: host, Key: s.getKeys(host).signer.Key()}
-		if known := s.account.Progress.Copies[host]; known.Digest != digest && s.account.NeedsAccountRecord() && !readsFirst {
+		if known := s.account.Progress.Copies[host]; known.Digest != digest && s.mayWrite() && !readsFirst {
 			operation.IfSequence = &known.Sequence
 		} else if known.Digest == digest {
 			operation.KnownSequence = known.Sequence
@@ -295,8 +295,10 @@ func (s *recordSync) swapCopies(ctx context.Context, login api.Credentials, host
 
 // lacksState reports whether a copy with the content stored needs a write of state.
 func (s *recordSync) lacksState(stored, state *account.State) bool {
-	return s.account.NeedsAccountRecord() && !stored.Includes(state)
+	return s.mayWrite() && !stored.Includes(state)
 }
+
+func (s *recordSync) mayWrite() bool { return s.account.NeedsAccountRecord() && !s.proxy.isReadOnly }
 
 // attachWrites seals state, once per key, for all operations that have a condition.
 func (s *recordSync) attachWrites(operations []api.RecordOperation, state *account.State) error {
