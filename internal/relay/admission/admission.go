@@ -78,6 +78,8 @@ type Gate struct {
 	refusedConnections, refusedLogins, refusedSignUps atomic.Uint64
 	// overloadedAt is when the limit on connections last affected a client, or nil.
 	overloadedAt atomic.Pointer[time.Time]
+	// disk is the last result of Limits.GetFreeDiskBytes that was well above the reserve, or nil.
+	disk atomic.Pointer[diskReading]
 }
 
 // New returns a Gate for the accounts in database. memory may be nil.

@@ -15,6 +15,8 @@ const (
 	connectionReserveDivisor = 10
 	// signUpRetryDelay exceeds what a client waits, so that it turns to its next relay.
 	signUpRetryDelay = 10 * time.Minute
+	// maxDiskReadingAge is that of the store's own figure for free space.
+	maxDiskReadingAge = 250 * time.Millisecond
 
 	signUpCountsVersion = 1
 )
@@ -52,6 +54,24 @@ func putSignUpCounts(tx *store.Tx, counts dailyCounts) {
 	tx.Set(store.NewKey(tableSignUpCounts), store.NewEncoder(signUpCountsVersion).PutUint(counts.day).PutUint(counts.today).PutUint(counts.yesterday).Bytes())
 }
 
+// diskReading has a time that does not follow the relay's clock.
+type diskReading struct {
+	freeBytes uint64
+	takenAt   time.Time
+}
+
+// getFreeDiskBytes reuses a reading for maxDiskReadingAge, because each move asks for the capacity three times.
+func (g *Gate) getFreeDiskBytes(limits *Limits) (uint64, error) {
+	if last := g.disk.Load(); last != nil && time.Since(last.takenAt) < maxDiskReadingAge {
+		return last.freeBytes, nil
+	}
+	freeBytes, err := limits.GetFreeDiskBytes()
+	if err == nil && freeBytes > 2*store.ReservedBytes {
+		g.disk.Store(&diskReading{freeBytes, time.Now()})
+	}
+	return freeBytes, err
+}
+
 // computeMachineCapacity returns how many more accounts the connections and the disk can serve. Established
 // accounts count by their measured use, so dormant ones cost nothing. Those of today and yesterday have
 // not shown their use, and count in full. Each sign-up therefore lowers the result by one.
@@ -64,7 +84,7 @@ func (g *Gate) computeMachineCapacity(signUps dailyCounts) uint64 {
 	}
 	servableCount := uint64(max(usableCount-peakAccountCount, 0)) * uint64(limits.AccountsPerConnection)
 	if limits.GetFreeDiskBytes != nil {
-		if freeBytes, err := limits.GetFreeDiskBytes(); err == nil {
+		if freeBytes, err := g.getFreeDiskBytes(limits); err == nil {
 			servableCount = min(servableCount, (freeBytes-min(freeBytes, store.ReservedBytes))/diskBytesPerAccount)
 		}
 	}

@@ -115,14 +115,16 @@ var errNoWitness = errors.New("the relay has no witness")
 func (w *outboxWriter) startExchanges(ctx context.Context) (next time.Time, _ error) {
 	err := w.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		local, stateErr := loadState(reader)
+		lastRevision, revisionErr := store.GetUint(reader, buildLastRevisionKey())
 		position, err := store.ReadPosition(reader)
 		if local.addWitnesses(w.options.KnownRelays); len(local.witnesses) == 0 {
 			err = errNoWitness
 		}
-		if err := errors.Join(stateErr, err); err != nil {
+		if err := errors.Join(stateErr, revisionErr, err); err != nil {
 			return err
 		}
 		maps.DeleteFunc(w.cursors, func(domain string, _ *cursor) bool { return !slices.Contains(local.witnesses, domain) })
+		pages := map[uint64][]namedCopy{lastRevision: nil} // by the revision that they follow
 		for _, domain := range local.witnesses {
 			if w.cursors[domain] == nil {
 				w.cursors[domain] = &cursor{domain: domain, writtenRevision: w.trimmedRevision}
@@ -134,10 +136,14 @@ func (w *outboxWriter) startExchanges(ctx context.Context) (next time.Time, _ er
 				next = clock.Earliest(next, current.retryAt)
 				continue
 			}
-			entries, err := listOutbox(reader, current.writtenRevision, maxCopiesPerExchange)
-			if err != nil {
-				return err
-			} else if len(entries) > 0 {
+			entries, isListed := pages[current.writtenRevision]
+			if !isListed {
+				if entries, err = listOutbox(reader, current.writtenRevision, maxCopiesPerExchange); err != nil {
+					return err
+				}
+				pages[current.writtenRevision] = entries
+			}
+			if len(entries) > 0 {
 				w.startExchange(ctx, *current, position, entries)
 				current.isWriting = true
 			}
