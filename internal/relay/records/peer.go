@@ -110,6 +110,7 @@ func (s *Service) ServePeer(ctx context.Context, request peer.Request) peer.Resp
 	meter.maxBytes = peer.MaxResponseBytes - 2*api.MaxRecordOperations*freeRecordBytes
 	results, err := s.applyFor(store.WithOwner(ctx, store.Owner("peer:"+request.Sender)), charged, exchange.Operations)
 	if err == nil && isBinary(body) {
+		peer.ReleaseBuffer(body) // The store has copied the records.
 		body = encodeResults(results)
 	} else if err == nil {
 		body, err = json.Marshal(api.RecordResults{Results: results})

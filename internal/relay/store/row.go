@@ -76,10 +76,14 @@ type Decoder struct {
 // NewDecoder starts reading value, which must have the given version.
 func NewDecoder(value []byte, version byte) *Decoder {
 	d := &Decoder{remaining: value}
+	d.checkVersion(version) // NewDecoder must be inlined, so that d stays on its caller's stack.
+	return d
+}
+
+func (d *Decoder) checkVersion(version byte) {
 	if header := d.consumeBytes(1); header != nil && header[0] != version {
 		d.setError(fmt.Errorf("row has version %d, expected %d", header[0], version))
 	}
-	return d
 }
 
 func (d *Decoder) setError(err error) {
