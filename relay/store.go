@@ -27,7 +27,7 @@ func buildStoreOptions(config Config, options Options) store.Options {
 		FS: options.FS, Logger: options.Logger, Clock: options.Clock,
 		// Only a running relay waits for disk space.
 		FailsWhenFull: func() bool { return options.isClosing == nil || options.isClosing.Load() },
-		MemoryBytes:   min(config.Limits.GetMemoryBytes()/12, store.DefaultMemoryBytes),
+		MemoryBytes:   min(config.Limits.GetMemoryBytes()/15, store.DefaultMemoryBytes),
 		// This is half of what computeConnectionLimit leaves.
 		MaxOpenFiles: min(listener.GetDescriptorLimit()/4, 256+listener.GetDescriptorLimit()/100),
 	}.ApplyDefaults()

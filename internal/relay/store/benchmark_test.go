@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -72,47 +73,79 @@ func BenchmarkBlobs(b *testing.B) {
 	require.NoError(b, s.Close())
 }
 
-// BenchmarkSurgeRows writes the rows, without the blobs, that the largest relay of the surge
-// writes while it releases and receives updates. An iteration is one commit, and the whole
-// release has about 6,000. Tables and sizes are those of the real services.
+// BenchmarkSurgeRows writes the rows, with one byte per blob, that the largest relay of the surge
+// writes while it releases and receives updates, after those of the arrival. An iteration is one commit,
+// and the whole release has about 6,000. Tables and sizes are those of the real services.
 func BenchmarkSurgeRows(b *testing.B) {
-	const mailboxCount, moverCount, moversPerCommit, commitsPerIndexing = 260_000, 82_000, 14, 1500
+	if b.N == 1 {
+		return // the harness's trial run
+	}
+	const mailboxCount, moverCount, moversPerCommit, commitsPerIndexing, commitsPerFlush = 260_000, 82_000, 14, 1500, 200
 	s, err := Open(b.TempDir(), Options{})
 	require.NoError(b, err)
-	data, random, initialBytes := buildRandomBytes(0, 64<<10), rand.New(rand.NewPCG(1, 1)), writtenByteCount.Get()
+	data, random := buildRandomBytes(0, 64<<10), rand.New(rand.NewPCG(1, 1))
 	buildKey := func(table Table, index int) Key { return NewKey(table).AppendUint64(uint64(index)) }
 	buildHashedKey := func(table Table, index int) Key {
 		return append(NewKey(table).AppendUint64(uint64(index)*0x9e3779b97f4a7c15), data[:24]...)
 	}
 	const tableJournal, tableQueueLog, tableUploads = TableMailbox + 9, TableQueue + 2, TableAnnouncement + 8
+	uploads := make([]BlobID, moverCount)
+	for first := 0; first < mailboxCount; first += 500 {
+		require.NoError(b, s.UpdateUrgently(b.Context(), func(tx *Tx) (err error) {
+			for index := first; index < first+500 && err == nil; index++ {
+				account := index * 7919 % mailboxCount
+				tx.Set(buildKey(TableAccount, account), data[:110])
+				tx.Set(buildKey(TableMailbox, account), data[:30])
+				tx.Set(buildHashedKey(TableRecord, index), data[:600])
+				tx.Set(buildHashedKey(TableRecord+2, index), nil)
+				if index < moverCount {
+					tx.Set(buildHashedKey(tableUploads, index), data[:700])
+					tx.Set(buildHashedKey(tableUploads+1, index), data[:10])
+					uploads[index], err = tx.PutBlob(data[:1], 1)
+				}
+			}
+			return err
+		}))
+	}
+	waitForPebble(s)
+	initialBytes, initialCPUTime := writtenByteCount.Get(), readCPUTime(b)
+	var readTime time.Duration
 	for commit := range b.N {
 		require.NoError(b, s.Update(b.Context(), func(tx *Tx) (err error) {
 			for mover := commit * moversPerCommit; mover < (commit+1)*moversPerCommit; mover++ {
-				tx.Set(buildKey(tableJournal, mover), data[:10<<10])
-				tx.Set(buildKey(tableQueueLog, mover), data[:1600])
+				tx.Set(buildKey(tableJournal, mover), data[:5600])
+				tx.Set(buildKey(tableQueueLog, mover), data[:600])
 				tx.Delete(buildKey(tableQueueLog, max(mover-1000, 0)))
-				tx.Set(buildHashedKey(TableQueue+6, mover), data[:300])
+				tx.Set(buildHashedKey(TableQueue+6, mover), data[:200])
 				tx.Set(buildHashedKey(tableUploads, mover), data[:1000])
-				tx.Set(buildHashedKey(tableUploads, max(mover-3000, 0)), data[:2500])
+				tx.Set(buildHashedKey(tableUploads, max(mover-3000, 0)), data[:2300])
 				tx.Delete(buildHashedKey(tableUploads+1, mover))
-				for index := range 8 {
-					tx.Set(buildKey(tableBlobReferences, 8*mover+index), data[:2])
-					tx.Set(buildKey(TableFederation+1, random.IntN(300)), data[:40])
-				}
+				tx.Set(buildHashedKey(tableUploads+1, -mover), data[:10])
+				tx.Set(buildHashedKey(TableRecord, random.IntN(mailboxCount)), data[:600])
+				tx.Set(buildKey(TableFederation+1, random.IntN(300)), data[:40])
+				tx.Set(buildKey(TableMailbox, random.IntN(mailboxCount)), data[:30])
 				for range 3 {
-					key := buildKey(TableMessages, random.IntN(mailboxCount))
-					err = errors.Join(err, tx.Scan(key, key.End(), func(_, _ []byte) (bool, error) { return true, nil }))
-					tx.Set(buildKey(TableMailbox, random.IntN(mailboxCount)), data[:50])
+					_, putErr := tx.PutBlob(data[:1], 1)
+					err = errors.Join(err, putErr)
+				}
+				if released := mover - 3000; released >= 0 && released < moverCount {
+					err = errors.Join(err, tx.ReleaseBlob(uploads[released], 1))
 				}
 			}
-			tx.Set(buildKey(TableMailbox+3, random.Int()), data[:20])
+			// A chat message arrives, and an earlier one is acknowledged.
+			tx.Set(buildKey(TableAccount, random.IntN(mailboxCount)), data[:110])
+			tx.Set(buildKey(TableMessages, commit*7919%mailboxCount).AppendUint32(0), data[:100])
+			tx.Delete(buildKey(TableMessages, max(commit-20, 0)*7919%mailboxCount).AppendUint32(0))
 			return err
 		}))
+		if (commit+1)%commitsPerFlush == 0 { // The blobs would have filled the unflushed log, or the collector removes files.
+			require.NoError(b, s.disk.Flush())
+		}
 		for first := 0; (commit+1)%commitsPerIndexing == 0 && first < mailboxCount; first += 1000 {
 			require.NoError(b, s.Update(b.Context(), func(tx *Tx) error {
 				for index := first; index < first+1000; index++ {
-					tx.Set(buildKey(TableMailbox, index), data[:50])
-					tx.Set(buildKey(TableMessages, index).AppendUint32(uint32(commit)), data[:700])
+					tx.Set(buildKey(TableMailbox+10, index), data[:15])
+					tx.Set(buildKey(TableMessages, index).AppendUint32(uint32(commit)), data[:350])
 					if index < commitsPerIndexing*moversPerCommit {
 						tx.Delete(buildKey(tableJournal, (commit+1-commitsPerIndexing)*moversPerCommit+index))
 					}
@@ -120,10 +153,41 @@ func BenchmarkSurgeRows(b *testing.B) {
 				return nil
 			}))
 		}
+		if commit%20 == 0 {
+			waitForPebble(s) // The real release takes ten times as long.
+			start := readCPUTime(b)
+			for range 20 * moversPerCommit {
+				for _, key := range []Key{buildKey(TableMessages, random.IntN(mailboxCount)), buildHashedKey(tableUploads, random.IntN(moverCount))} {
+					err = errors.Join(err, s.disk.getRows().Scan(key, key.End(), func(_, _ []byte) (bool, error) { return true, nil }))
+				}
+				for _, key := range []Key{
+					buildKey(TableAccount, random.IntN(mailboxCount)), buildKey(TableMailbox, random.IntN(mailboxCount)),
+					buildHashedKey(TableRecord, random.IntN(mailboxCount)), buildHashedKey(tableUploads, random.IntN(moverCount)),
+				} {
+					_, _, readErr := s.disk.GetRow(key)
+					err = errors.Join(err, readErr)
+				}
+			}
+			readTime += readCPUTime(b) - start
+		}
 	}
-	for s.Stats().CompactionsInProgress+s.Stats().FlushesInProgress > 0 {
+	waitForPebble(s)
+	require.NoError(b, err)
+	b.ReportMetric((readCPUTime(b) - initialCPUTime - readTime).Seconds(), "write-cpu-s")
+	b.ReportMetric(readTime.Seconds(), "read-cpu-s")
+	b.ReportMetric(float64(writtenByteCount.Get()-initialBytes)/(1<<20), "written-MiB")
+	b.ReportMetric(float64(s.disk.db.Metrics().DiskSpaceUsage())/(1<<20), "table-MiB")
+	require.NoError(b, s.Close())
+}
+
+func waitForPebble(s *Store) {
+	for metrics := s.disk.db.Metrics(); metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0; metrics = s.disk.db.Metrics() {
 		time.Sleep(10 * time.Millisecond)
 	}
-	require.NoError(b, s.Close())
-	b.ReportMetric(float64(writtenByteCount.Get()-initialBytes)/float64(b.N), "written-B/op")
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

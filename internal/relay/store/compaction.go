@@ -9,11 +9,20 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// findSpanEnd is a pebble.SpanPolicyFunc that keeps the rows of blobs, mail and the
-// queue in files of their own. The tombstones of the queue and of the blobs would
-// otherwise make compactions rewrite the mail beside them.
+// spanBoundaries separate the largest tables, so that the compactions of one do not rewrite another.
+// The queue's log and backlog are apart from its receipts, so that their tombstones fill whole files,
+// which Pebble then compacts. A file for every table would make it do so for the blobs after each flush.
+var spanBoundaries = [...]Table{
+	tableBlobs, tableBlobReferences, TableAccount, TableMailbox, TableMessages, TableMessages + 1, tableMailboxJournal, tableMailboxJournal + 1,
+	TableQueue, tableQueueReceipts, TableFederation, TableRecord,
+}
+
+// The packages of these tables name them too.
+const tableMailboxJournal, tableQueueReceipts = TableMailbox + 9, TableQueue + 6
+
+// findSpanEnd is a pebble.SpanPolicyFunc that ends files at spanBoundaries.
 func findSpanEnd(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
-	for _, boundary := range []Table{tableBlobs, tableBlobReferences, TableMessages, TableMessages + 1, TableQueue, TableFederation} {
+	for _, boundary := range spanBoundaries {
 		if len(startKey) == 0 || Table(startKey[0]) < boundary {
 			return policy, NewKey(boundary), nil
 		}

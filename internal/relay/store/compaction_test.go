@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -41,5 +42,27 @@ func TestFailedCompactionOfAPurgeDoesNotPanic(t *testing.T) {
 	}
 	if failureCount == 0 {
 		t.Fatal("no compaction has failed")
+	}
+}
+
+func TestTombstonesCauseACompactionOnlyWhereTheyFillAFile(t *testing.T) {
+	for _, test := range []struct {
+		deleted, written Table
+		isCompacted      bool
+	}{{TableAnnouncement, TableAnnouncement + 1, false}, {TableQueue + 2, tableQueueReceipts, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			s := must(Open("store", Options{FS: vfs.NewMem()}))
+			defer func() { require.NoError(t, s.Close()) }()
+			require.NoError(t, s.Update(t.Context(), func(tx *Tx) error {
+				for index := range uint64(5000) {
+					tx.Delete(NewKey(test.deleted).AppendUint64(index * 0x9e3779b97f4a7c15))
+					tx.Set(NewKey(test.written).AppendUint64(index), make([]byte, 30))
+				}
+				return nil
+			}))
+			require.NoError(t, s.disk.flush())
+			synctest.Wait()
+			require.Equal(t, test.isCompacted, s.disk.db.Metrics().Compact.Count > 0, "whether the tombstones of table %#x were compacted", test.deleted)
+		})
 	}
 }

@@ -31,8 +31,8 @@
 // hour unless they are retained. One transaction writes at most 32 MiB. View confirms the
 // leadership before it reads, and ViewLocal does not.
 //
-// The store takes up to a twelfth of limits.memory_bytes, and at most 320 MiB: 30% each for
-// memtables and blocks, 20% for single rows, and 10% each for reference counts and shared
+// The store takes up to a fifteenth of limits.memory_bytes, and at most 256 MiB: a quarter each for
+// memtables, blocks and single rows, and an eighth each for reference counts and shared
 // payloads. It keeps at most a quarter of the process's descriptors open, and 32 spare ones.
 //
 // # Lineage

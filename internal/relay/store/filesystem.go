@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -133,7 +134,7 @@ func (s *storeFS) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error)
 		return nil, err
 	}
 	if extension := path.Ext(name); extension == ".sst" || extension == ".blob" {
-		return &bufferedFile{File: file}, nil
+		return &bufferedFile{File: file, buffer: tableBuffers.Get().(*tableBuffer)[:0]}, nil
 	}
 	if mirrorPath := s.buildMirrorPath(name); mirrorPath != "" {
 		mirror, err := s.createFile(mirrorPath)
@@ -223,18 +224,32 @@ func (*storeFile) Preallocate(_, _ int64) error { return nil }
 // tableWriteBytes is the unit in which table and blob files are written.
 const tableWriteBytes = 256 << 10
 
+type tableBuffer [tableWriteBytes]byte
+
+var tableBuffers = sync.Pool{New: func() any { return new(tableBuffer) }}
+
 // bufferedFile is a file that is written sequentially and then synced. Pebble
 // writes each block by itself, and the page cache takes large writes faster.
 type bufferedFile struct {
 	vfs.File
+	// buffer is a part of a tableBuffer, or nil after Close.
 	buffer []byte
 }
 
 func (f *bufferedFile) Write(data []byte) (int, error) {
-	if f.buffer = append(f.buffer, data...); len(f.buffer) < tableWriteBytes {
-		return len(data), nil
+	if f.buffer == nil {
+		return 0, fs.ErrClosed
 	}
-	return len(data), f.flush()
+	for remaining := data; len(remaining) > 0; {
+		count := min(len(remaining), tableWriteBytes-len(f.buffer))
+		if f.buffer, remaining = append(f.buffer, remaining[:count]...), remaining[count:]; len(f.buffer) < tableWriteBytes {
+			break
+		}
+		if err := f.flush(); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
 }
 
 func (f *bufferedFile) flush() (err error) {
@@ -247,7 +262,15 @@ func (f *bufferedFile) flush() (err error) {
 
 func (f *bufferedFile) Sync() error     { return errors.Join(f.flush(), f.File.Sync()) }
 func (f *bufferedFile) SyncData() error { return errors.Join(f.flush(), f.File.SyncData()) }
-func (f *bufferedFile) Close() error    { return errors.Join(f.flush(), f.File.Close()) }
+
+func (f *bufferedFile) Close() error {
+	err := errors.Join(f.flush(), f.File.Close())
+	if f.buffer != nil {
+		tableBuffers.Put((*tableBuffer)(f.buffer[:tableWriteBytes]))
+		f.buffer = nil
+	}
+	return err
+}
 
 func (f *bufferedFile) SyncTo(length int64) (fullSync bool, err error) {
 	if err := f.flush(); err != nil {

@@ -16,7 +16,7 @@ import (
 
 const (
 	// DefaultMemoryBytes is the default of Options.MemoryBytes.
-	DefaultMemoryBytes = 320 << 20
+	DefaultMemoryBytes = 256 << 20
 	// DefaultMaxOpenFiles is the default of Options.MaxOpenFiles.
 	DefaultMaxOpenFiles = 1024
 	minOpenFiles        = 128
@@ -62,12 +62,12 @@ type memoryPlan struct {
 }
 
 func planMemory(options Options) memoryPlan {
-	share := int(options.MemoryBytes / 10)
+	share := int(options.MemoryBytes / 8)
 	return memoryPlan{
-		// A busy store has three memtables: one mutable, one being flushed and one
-		// kept for reuse.
+		// A busy store has two memtables: one mutable, and one that is being flushed or is
+		// kept for reuse. During a slow flush it has a third.
 		memTableBytes: cmp.Or(int(options.MemTableBytes), share),
-		blockBytes:    cmp.Or(int(options.CacheBytes), 3*share),
+		blockBytes:    cmp.Or(int(options.CacheBytes), 2*share),
 		rowBytes:      2 * share, referenceBytes: share, blobBytes: share,
 	}
 }
@@ -84,8 +84,9 @@ func (d *Disk) buildPebbleOptions() *pebble.Options {
 		MemTableSize:                uint64(d.memory.memTableBytes),
 		MemTableStopWritesThreshold: 3,
 		// Pebble subtracts its memtables from the cache.
-		CacheSize:             int64(d.memory.blockBytes + 3*d.memory.memTableBytes),
-		L0CompactionThreshold: 8,
+		CacheSize: int64(d.memory.blockBytes + 2*d.memory.memTableBytes),
+		// Pebble compacts at half as many sublevels.
+		L0CompactionThreshold: 12,
 		// A store with a damaged table cannot compact, and must still take writes.
 		L0StopWritesThreshold: 1000,
 		LBaseMaxBytes:         48 << 20,
@@ -108,7 +109,10 @@ func (d *Disk) buildPebbleOptions() *pebble.Options {
 	// Most mail is read once, so rewriting the files that are read gains nothing.
 	result.Experimental.ReadSamplingMultiplier = -1
 	result.TargetFileSizes[0] = 8 << 20
-	result.Levels[0].BlockSize = 16 << 10
+	// At the default of 0.1, the tombstones of each flush caused a rewrite of the tables below them.
+	result.Experimental.TombstoneDenseCompactionThreshold = 0.5
+	// With Pebble's metadata, the blocks just fill the size classes of 8 and 32 KiB of Go's allocator.
+	result.Levels[0].BlockSize, result.Levels[0].IndexBlockSize = 7<<10+512, 31<<10
 	result.Experimental.CompactionScheduler = d.scheduler
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Most stored bytes are ciphertext, which does not compress.
