@@ -302,6 +302,12 @@ func (e *Evidence) NeedsRequests(a *Account, assessment *Assessment, timers Time
 	return true, time.Time{}
 }
 
+// MayHaveClockStep reports whether the device's clock may have been set since the last requests for a published version. That
+// would end the waits which keep the device from repeating an update. A long absence looks the same.
+func (e *Evidence) MayHaveClockStep(a *Account, now time.Time) bool {
+	return !e.CheckedAt.IsZero() && now.Sub(e.CheckedAt).Abs() > longOutage && e.IsPublished(a)
+}
+
 // Finish records the end of a reconciliation that asked the relays. failure is why something
 // could not be handed to a relay, or nil.
 func (e *Evidence) Finish(assessment *Assessment, failure error, timers Timers, now time.Time) {

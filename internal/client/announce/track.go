@@ -152,6 +152,9 @@ func (t *tracker) decide(contact *taggedContact, answers ledger.Answers) (ledger
 			delivery.RecordReport(bounce, t.input.Now)
 		}
 	}
+	if delivery.AbsentSince.After(t.input.Now) { // Package ledger would end the wait for the forward instead.
+		delivery.AbsentSince = t.input.Now
+	}
 	input := t.input
 	input.Answers, input.Addresses = answers, make([]ledger.ListedAddress, len(contact.current))
 	for index, target := range contact.current {
@@ -266,7 +269,7 @@ func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery)
 		return time.Time{}, false
 	}
 	since, found := t.DownSince[domain]
-	if !found {
+	if !found || since.After(t.input.Now) { // A clock that was set back restarts the wait.
 		since = t.input.Now
 	}
 	t.downSince[domain] = since
@@ -281,7 +284,7 @@ func (t *tracker) awaitRestart(contact *taggedContact, delivery ledger.Delivery)
 		since = clock.Earliest(since, time.Unix(max(int64(contact.Version), releasedAt.Unix(), t.HeldAt.Unix()), 0))
 	}
 	end = since.Add(timeout)
-	return end, !since.After(t.input.Now) && t.input.Now.Before(end)
+	return end, t.input.Now.Before(end)
 }
 
 // Question asks for one ID at one current address of a contact.

@@ -253,6 +253,9 @@ func (p *reconciliation) announceVersion(ctx context.Context) (next time.Time, e
 	if !isNeeded && !p.IsForced && !hasLostHolder && (!hasNewRevocations || p.evidence.CheckedAt.IsZero()) {
 		return clock.Earliest(next, p.assessment.ReviewAt), p.saveIfChanged(ctx)
 	}
+	if err := p.correctClockStep(ctx); err != nil {
+		return time.Time{}, err
+	}
 	queryErr := p.gatherEvidence(ctx)
 	if _, isRelayFailure := errors.AsType[profile.RelayFailure](queryErr); queryErr != nil && !isRelayFailure {
 		return time.Time{}, queryErr
@@ -293,6 +296,26 @@ func (p *reconciliation) announceVersion(ctx context.Context) (next time.Time, e
 		err = p.Records.MergeFallbackRecord(ctx, p.account, p.contacts)
 	}
 	return clock.Earliest(p.evidence.NextCheck, p.assessment.ReviewAt), err
+}
+
+// correctClockStep keeps the corrected time continuous across a step of the device's clock. It precedes all other requests.
+func (p *reconciliation) correctClockStep(ctx context.Context) error {
+	if !p.evidence.MayHaveClockStep(p.account, p.getTime()) {
+		return nil
+	}
+	if err := p.Records.CorrectClock(ctx, p.account); err != nil {
+		return err
+	}
+	stored, err := p.Records.ReadAccount()
+	if err != nil || stored.Progress.ClockOffset == p.account.Progress.ClockOffset {
+		return err
+	}
+	// The first assessment has used the wrong time.
+	if err := p.load(ctx); err != nil {
+		return err
+	}
+	p.evidence.ClockOffset = p.account.Progress.ClockOffset
+	return nil
 }
 
 // hasLostHolder reports whether a holder has begun to fail since the last requests.
