@@ -137,7 +137,17 @@ func (s TagSet) Union(other TagSet) TagSet {
 	case other.Includes(s):
 		return other
 	}
-	return NewTagSet(slices.Concat(s, other))
+	union := make(TagSet, 0, len(s)+len(other))
+	for len(s) > 0 && len(other) > 0 {
+		least := min(s[0], other[0])
+		if union = append(union, least); s[0] == least {
+			s = s[1:]
+		}
+		if other[0] == least {
+			other = other[1:]
+		}
+	}
+	return append(append(union, s...), other...)
 }
 
 // Subtract returns the tags that are not in other.

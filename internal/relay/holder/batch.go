@@ -265,7 +265,7 @@ func (s *Service) loadTask(reader store.Reader, t *task, room *roomReservation, 
 	if err != nil || !found {
 		return err
 	}
-	u, err := decodeUpload(t.entry.identifier, row, s.readIndexes(reader))
+	u, err := decodeUpload(t.entry.rowID, row, s.readIndexes(reader))
 	if err != nil {
 		return err
 	}

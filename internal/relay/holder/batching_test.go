@@ -107,7 +107,7 @@ func TestAllUploadsOfABusyHolderAreReleasedOnceAMinute(t *testing.T) {
 	s, releaseTimes := newScheduler(fixtureDomain), map[time.Time]bool{}
 	for number := range 3 * severalUploads {
 		now := modelStart.Add(time.Duration(number) * 2 * timing.RoundAlignment)
-		s.add(identifier{formatOwner(number), 1}, "", now.Add(modelHold), time.Time{}, now)
+		s.add(rowID{1, identifier{formatOwner(number), 1}}, "", now.Add(modelHold), time.Time{}, now)
 	}
 	for _, held := range s.entries {
 		if releaseTimes[held.runAt] = true; held.runAt.Before(held.dueAt) || held.runAt.Sub(held.dueAt) >= timing.ReleaseAlignment {

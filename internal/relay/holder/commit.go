@@ -159,7 +159,7 @@ func (s *Service) commitPart(tx *store.Tx, t *task, blobs map[store.BlobID][]byt
 	}
 	u, now := t.upload, s.clock.Now()
 	if !bytes.Equal(row, t.row) { // A request has changed the upload since the round began.
-		if u, err = decodeUpload(t.entry.identifier, row, s.readIndexes(tx)); err == nil {
+		if u, err = decodeUpload(t.entry.rowID, row, s.readIndexes(tx)); err == nil {
 			_, err = s.refreshUpload(tx, u, t.known, now)
 		}
 		if err != nil {

@@ -26,7 +26,7 @@ func (f *fixture) loadLegacyUpload() api.Group {
 	}
 	f.stop()
 	require.NoError(f.t, f.store.Update(f.t.Context(), func(tx *store.Tx) error {
-		id := identifier{formatOwner(1), 7}
+		id := rowID{identifier: identifier{formatOwner(1), 7}}
 		blob, err := tx.PutBlob(readFile("group"), 1)
 		// The row names its blob as 1, before the count of 11 destinations and the first domain.
 		const destinations = "\x0b\x08r03.test"

@@ -16,6 +16,7 @@ import (
 func (s *Service) FindDeliveries(ctx context.Context, owner address.Address, queries []api.DeliveryQuery) (answers [][]api.DeliveryAnswer, err error) {
 	err = s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
 		uploads, err := listUploads(reader, owner, 0, s.readIndexes(reader))
+		defer func() { recycleUploads(uploads...) }()
 		if uploads = slices.DeleteFunc(uploads, func(u *upload) bool { return !u.hasRecipients() }); err != nil || len(uploads) == 0 {
 			return err
 		}

@@ -85,7 +85,7 @@ func TestUploadWithoutIDsIsSentOnceAtTheEndOfItsHold(t *testing.T) {
 		}
 		f.stop()
 		require.NoError(f.t, f.store.Update(t.Context(), func(tx *store.Tx) error {
-			id := identifier{formatOwner(1), 1}
+			id := rowID{identifier: identifier{formatOwner(1), 1}}
 			stored, err := decodeUpload(id, readFile("upload"), skipIndexes)
 			for blob := store.BlobID(0); err == nil && blob < stored.groups[0].blob; {
 				blob, err = tx.PutBlob(readFile("group"), 1)

@@ -173,7 +173,11 @@ func (s *Service) PutWith(ctx context.Context, owner address.Address, request ap
 		isFirst = len(uploads) == 0
 		index, found := slices.BinarySearchFunc(uploads, request.Version, func(u *upload, version uint32) int { return int(int64(u.version) - int64(version)) })
 		if !found {
-			uploads = slices.Insert(uploads, index, newUpload(identifier{owner, request.Version}, request))
+			serial, err := tx.NextID(tableUploads)
+			if err != nil {
+				return err
+			}
+			uploads = slices.Insert(uploads, index, newUpload(rowID{serial, identifier{owner, request.Version}}, request))
 		}
 		stored := uploads[index]
 		if err := s.mergeUpload(tx, stored, request, content, groups); err != nil {
@@ -236,11 +240,11 @@ func (s *Service) checkUpload(request api.Upload) (content release.Release, err 
 	return content, err
 }
 
-func newUpload(id identifier, request api.Upload) *upload {
+func newUpload(id rowID, request api.Upload) *upload {
 	var nonce [8]byte
 	_, _ = rand.Read(nonce[:]) // crypto/rand.Read never fails.
 	return &upload{
-		identifier: id, nonce: binary.BigEndian.Uint64(nonce[:]), isStandby: request.IsStandby,
+		rowID: id, nonce: binary.BigEndian.Uint64(nonce[:]), isStandby: request.IsStandby,
 		releaseKey: request.ReleaseKey, progressSeed: [32]byte(request.ProgressSeed), encryptionKey: [32]byte(request.EncryptionKey),
 	}
 }
@@ -300,7 +304,7 @@ func (s *Service) Publish(ctx context.Context, owner address.Address, request ap
 
 // activateUpload schedules the next round of u. A published upload needs none before it is due.
 func (s *Service) activateUpload(tx *store.Tx, u *upload, request api.Upload, chargedTo store.Owner) {
-	id, dueAt, now := u.identifier, u.getDueTime(), s.clock.Now()
+	id, dueAt, now := u.rowID, u.getDueTime(), s.clock.Now()
 	var runAt time.Time
 	if u.publishedSequence = request.Release.Sequence; u.usesRecords() && !request.IsPublished {
 		u.publishedSequence, runAt = 0, clock.Earliest(dueAt, roundUp(now.Add(timing.RoundAlignment), timing.RoundAlignment))
@@ -348,7 +352,7 @@ func (s *Service) expireUpload(tx *store.Tx, reference []byte) error {
 		s.expiry.Add(tx, u.expiresAt, reference)
 		return nil
 	}
-	tx.OnCommit(func() { s.scheduler.wake(id, s.clock.Now()) })
+	tx.OnCommit(func() { s.scheduler.wake(id.identifier, s.clock.Now()) })
 	if err := deleteUpload(tx, u); err != nil || u.hasNewer || len(u.delivered) == 0 || now.Sub(u.expiresAt) > evidenceLifetime {
 		return err
 	}

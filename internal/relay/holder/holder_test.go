@@ -57,7 +57,7 @@ func TestUploadRowRoundTrips(t *testing.T) {
 	u.groups[0].destinations[1].ticket, u.groups[0].destinations[2].retryAt = queue.Ticket{Epoch: 3, Sequence: 4}, now
 	u.attempts = []queue.Ticket{{Epoch: 3, Sequence: 4}}
 	u.exceptions = map[release.Tag]api.UndeliveredRecipient{3: {Address: "user@d2.test", Refused: true, Reason: "no"}}
-	decoded, err := decodeUpload(u.identifier, encodeUpload(u), func(entry group) ([]byte, error) { return packed.encoded[entry.indexOffset:], nil })
+	decoded, err := decodeUpload(u.rowID, encodeUpload(u), func(entry group) ([]byte, error) { return packed.encoded[entry.indexOffset:], nil })
 	require.NoError(t, err)
 	if u.arrays = decoded.arrays; !reflect.DeepEqual(decoded, u) {
 		t.Errorf("the row decodes to %+v, expected %+v", decoded, u)

@@ -72,7 +72,7 @@ func newModel(t *testing.T, seed uint64) *model {
 
 func newModelUpload(t *testing.T, version uint32, nonce uint64, holdEnd time.Time) *upload {
 	u := &upload{
-		identifier: identifier{"owner@own.test", version}, nonce: nonce, recordRelays: modelRelays, holdEnd: holdEnd,
+		rowID: rowID{1, identifier{"owner@own.test", version}}, nonce: nonce, recordRelays: modelRelays, holdEnd: holdEnd,
 		releaseKey: modelSigner.Key(), progressSeed: [32]byte{2, byte(version)}, recipientCount: modelRecipientCount,
 	}
 	var err error

@@ -18,13 +18,13 @@ import (
 
 // The tables of the holder, which follow those in announcements.go.
 const (
-	// tableUploads maps an owner and a version to an upload.
+	// tableUploads maps a rowID to an upload.
 	tableUploads = store.TableAnnouncement + 8 + iota
 	// tableActive has the same keys, for the uploads with work left. It is all that
 	// a starting relay reads.
 	tableActive
 	tableExpiry
-	// tableVersions has, by owner, the versions in tableUploads.
+	// tableVersions has, by owner, the versions and serials in tableUploads.
 	tableVersions
 )
 
@@ -41,13 +41,27 @@ func buildOwnerKey(table store.Table, owner address.Address) store.Key {
 	return store.NewKey(table).AppendString(owner.String())
 }
 
-func (i identifier) buildKey(table store.Table) store.Key {
-	return buildOwnerKey(table, i.owner).AppendUint32(i.version)
+// rowID is the key of an upload in tableUploads and tableActive. The serial comes first, so that uploads which arrive
+// and fall due together share their blocks, and new rows overlap no older files. It is 0 in a row of an earlier release.
+type rowID struct {
+	serial uint64
+	identifier
 }
 
-func parseKey(key []byte) (identifier, error) {
+func (i rowID) buildKey(table store.Table) store.Key {
+	if i.serial == 0 {
+		return buildOwnerKey(table, i.owner).AppendUint32(i.version)
+	}
+	return buildOwnerKey(table, "").AppendUint64(i.serial).AppendString(i.owner.String()).AppendUint32(i.version)
+}
+
+func parseKey(key []byte) (id rowID, err error) {
 	decoder := store.NewKeyDecoder(key)
-	return identifier{address.Address(decoder.ReadString()), decoder.ReadUint32()}, decoder.Err()
+	if id.owner = address.Address(decoder.ReadString()); id.owner == "" {
+		id.serial, id.owner = decoder.ReadUint64(), address.Address(decoder.ReadString())
+	}
+	id.version = decoder.ReadUint32()
+	return id, decoder.Err()
 }
 
 // activeRow is the value in tableActive. It repeats what a starting relay needs of the upload.
@@ -95,13 +109,12 @@ func (s *Service) readIndexes(reader store.Reader) indexReader {
 
 // listUploads returns the uploads of owner from firstVersion on, in ascending order.
 func listUploads(reader store.Reader, owner address.Address, firstVersion uint32, readIndex indexReader) (uploads []*upload, err error) {
-	versions, err := loadVersions(reader, owner)
+	ids, err := loadRowIDs(reader, owner)
 	if err != nil {
 		return nil, err
 	}
-	firstIndex, _ := slices.BinarySearch(versions, firstVersion)
-	for _, version := range versions[firstIndex:] {
-		id := identifier{owner, version}
+	firstIndex, _ := findVersion(ids, firstVersion)
+	for _, id := range ids[firstIndex:] {
 		row, _, err := reader.Get(id.buildKey(tableUploads)) // A missing row fails to decode.
 		if err != nil {
 			return nil, err
@@ -131,7 +144,7 @@ func (s *Service) saveUpload(tx *store.Tx, u *upload, stored []byte) (row []byte
 		tx.Set(u.buildKey(tableUploads), row)
 	}
 	if stored == nil {
-		err = errors.Join(err, indexVersion(tx, u.identifier, true))
+		err = errors.Join(err, indexVersion(tx, u.rowID, true))
 	}
 	return row, err
 }
@@ -142,7 +155,7 @@ func deleteUpload(tx *store.Tx, u *upload) (err error) {
 	}
 	tx.Delete(u.buildKey(tableUploads))
 	tx.Delete(u.buildKey(tableActive))
-	return errors.Join(err, indexVersion(tx, u.identifier, false))
+	return errors.Join(err, indexVersion(tx, u.rowID, false))
 }
 
 func readTicket(row *store.Decoder) queue.Ticket {
@@ -192,10 +205,10 @@ func encodeUpload(u *upload) []byte {
 	return row.Bytes()
 }
 
-func decodeUpload(id identifier, value []byte, readIndex indexReader) (*upload, error) {
+func decodeUpload(id rowID, value []byte, readIndex indexReader) (*upload, error) {
 	version := store.SelectVersion(value, legacyRowVersion, rowVersion)
 	row := store.NewDecoder(value, version)
-	u := &upload{identifier: id, nonce: row.ReadUint(), uploadedAt: row.ReadTime(), holdEnd: row.ReadTime(), isStandby: row.ReadBool(), expiresAt: row.ReadTime()}
+	u := &upload{rowID: id, nonce: row.ReadUint(), uploadedAt: row.ReadTime(), holdEnd: row.ReadTime(), isStandby: row.ReadBool(), expiresAt: row.ReadTime()}
 	copy(u.releaseKey[:], row.ReadSharedBytes())
 	copy(u.progressSeed[:], row.ReadSharedBytes())
 	copy(u.encryptionKey[:], row.ReadSharedBytes())

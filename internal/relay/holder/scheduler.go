@@ -24,7 +24,10 @@ const (
 
 // entry is an upload with work left. It waits for a time, for domains, or for both.
 type entry struct {
-	identifier
+	// rowID belongs to the batch that has taken the entry. Its serial follows latestSerial, which
+	// changes if the upload is deleted and stored again.
+	rowID
+	latestSerial uint64
 	// chargedTo shares commit time with others. It can name an IP address, so it is not stored.
 	chargedTo store.Owner
 	// memory belongs to the batch that has taken the entry, and is nil before the first.
@@ -81,17 +84,17 @@ func newScheduler(domain string) *scheduler {
 }
 
 // add makes the upload run at its release, and at runAt unless that is zero.
-func (s *scheduler) add(id identifier, chargedTo store.Owner, dueAt, runAt, now time.Time) {
+func (s *scheduler) add(id rowID, chargedTo store.Owner, dueAt, runAt, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.entries[id] == nil {
-		s.entries[id] = &entry{identifier: id, chargedTo: chargedTo, heapIndex: -1}
+	if s.entries[id.identifier] == nil {
+		s.entries[id.identifier] = &entry{rowID: id, chargedTo: chargedTo, heapIndex: -1}
 		if len(s.entries) == severalUploads {
 			s.realignReleases(now)
 		}
 	}
-	added := s.entries[id]
-	added.hasChanged = true
+	added := s.entries[id.identifier]
+	added.hasChanged, added.latestSerial = true, id.serial
 	if !added.dueAt.Equal(dueAt) {
 		added.dueAt, added.releaseAt = dueAt, s.alignRelease(dueAt, now)
 	}
@@ -181,7 +184,7 @@ func (s *scheduler) takeDue(now time.Time, limit int) (due []*entry, next time.T
 		}
 		taken := heap.Pop(&s.byTime).(*entry)
 		s.removeWaiters(taken)
-		taken.isTaken, taken.runAt, taken.takenDueAt = true, time.Time{}, taken.dueAt
+		taken.isTaken, taken.runAt, taken.takenDueAt, taken.serial = true, time.Time{}, taken.dueAt, taken.latestSerial
 		if taken.memory == nil {
 			taken.memory = &memory{}
 		}

@@ -39,7 +39,7 @@ type identifier struct {
 // A recipient leaves an upload only when it is skipped, has this or a newer
 // version, or its contact has this version at a former address.
 type upload struct {
-	identifier
+	rowID
 	// nonce is random, and identifies the upload's claims.
 	nonce uint64
 	// uploadedAt is when holdEnd was set. Times are on the expiry clock, unless an earlier
@@ -287,9 +287,23 @@ func (u *upload) applyEvidence(known evidence, now time.Time) (hasChanged bool) 
 	return hasDeleted || hasChanged
 }
 
+func (u *upload) holdsSkipped() bool {
+	if len(u.skip) == 0 {
+		return false
+	}
+	for target := range u.iterateDestinations {
+		for index := range target.recipients {
+			if u.skip.Contains(target.recipients[index].tag) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // deleteSkipped keeps those with an open attempt, so that a delivery is known if the skip is lifted.
 func (u *upload) deleteSkipped() (hasDeleted bool) {
-	if len(u.skip) == 0 {
+	if !u.holdsSkipped() {
 		return false
 	}
 	unconfirmed := u.listUnconfirmedTags()

@@ -1,47 +1,52 @@
 package holder
 
 import (
+	"cmp"
 	"slices"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/relay/store"
 )
 
-// Most requests are for an owner with no upload or one. A scan of tableUploads would seek in every level of
-// the store, whereas its filters and its cache answer the read of a row in tableVersions.
+// tableVersions finds the uploads of an owner. Most requests are for one with no upload, which the store's
+// filters answer from memory.
 
-const versionsRowVersion = 1
+const versionsRowVersion = 2
 
-// loadVersions returns those of the uploads of owner, in ascending order.
-func loadVersions(reader store.Reader, owner address.Address) (versions []uint32, err error) {
+// loadRowIDs returns those of the uploads of owner, in ascending order of their versions.
+func loadRowIDs(reader store.Reader, owner address.Address) (ids []rowID, err error) {
 	value, found, err := reader.Get(buildOwnerKey(tableVersions, owner))
 	if err != nil || !found {
 		return nil, err
 	}
 	row := store.NewDecoder(value, versionsRowVersion)
 	for range row.ReadCount() {
-		versions = append(versions, uint32(row.ReadUint()))
+		ids = append(ids, rowID{row.ReadUint(), identifier{owner, uint32(row.ReadUint())}})
 	}
-	return versions, row.Finish()
+	return ids, row.Finish()
+}
+
+func findVersion(ids []rowID, version uint32) (index int, found bool) {
+	return slices.BinarySearchFunc(ids, version, func(id rowID, version uint32) int { return cmp.Compare(id.version, version) })
 }
 
 // indexVersion records whether tableUploads has a row for id.
-func indexVersion(tx *store.Tx, id identifier, exists bool) error {
-	versions, err := loadVersions(tx, id.owner)
-	index, found := slices.BinarySearch(versions, id.version)
+func indexVersion(tx *store.Tx, id rowID, exists bool) error {
+	ids, err := loadRowIDs(tx, id.owner)
+	index, found := findVersion(ids, id.version)
 	switch {
 	case err != nil || found == exists:
 		return err
 	case exists:
-		versions = slices.Insert(versions, index, id.version)
+		ids = slices.Insert(ids, index, id)
 	default:
-		versions = slices.Delete(versions, index, index+1)
+		ids = slices.Delete(ids, index, index+1)
 	}
-	key, row := buildOwnerKey(tableVersions, id.owner), store.NewEncoder(versionsRowVersion).PutUint(uint64(len(versions)))
-	for _, version := range versions {
-		row.PutUint(uint64(version))
+	key, row := buildOwnerKey(tableVersions, id.owner), store.NewEncoder(versionsRowVersion).PutUint(uint64(len(ids)))
+	for _, each := range ids {
+		row.PutUint(each.serial).PutUint(uint64(each.version))
 	}
-	if len(versions) == 0 {
+	if len(ids) == 0 {
 		tx.Delete(key)
 	} else {
 		tx.Set(key, row.Bytes())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/format/release"
 	"example.org/vostok/internal/relay/store"
 	"example.org/vostok/internal/timing"
@@ -65,7 +66,7 @@ func TestMigrationIndexesEveryUploadAcrossPages(t *testing.T) {
 		require.NoError(t, f.store.Update(t.Context(), func(tx *store.Tx) error {
 			for number := range ownerCount {
 				for _, version := range []uint32{1, 2, 300} {
-					u := &upload{identifier: identifier{formatOwner(number), version}}
+					u := &upload{rowID: rowID{identifier: identifier{formatOwner(number), version}}}
 					tx.Set(u.buildKey(tableUploads), encodeUpload(u))
 				}
 			}
@@ -82,5 +83,23 @@ func TestMigrationIndexesEveryUploadAcrossPages(t *testing.T) {
 		for number := range ownerCount {
 			require.Equal(t, []uint32{1, 2, 300}, f.listVersions(number, 0))
 		}
+	})
+}
+
+func TestKeysOfUploadsAreInTheOrderOfArrival(t *testing.T) {
+	runFixture(t, func(t *testing.T, f *fixture) {
+		var expected, actual []address.Address
+		for number := range 10 {
+			f.putUpload(number, 1)
+			expected = append(expected, formatOwner(number))
+		}
+		require.NoError(t, f.store.View(t.Context(), func(reader store.Reader) error {
+			return reader.Scan(store.NewKey(tableUploads), store.NewKey(tableUploads).End(), func(key, _ []byte) (bool, error) {
+				id, err := parseKey(key)
+				actual = append(actual, id.owner)
+				return true, err
+			})
+		}))
+		require.Equal(t, expected, actual)
 	})
 }

@@ -39,9 +39,35 @@ func Migration(adopt func(*store.Tx, envelope.Envelope) (Terms, error)) store.Mi
 	}}
 }
 
-// ListMigrations returns the steps to store format 5, which delete what devices no longer read.
+// reorderReceipts moves one page of the rows whose keys have the owner before the sequence.
+func reorderReceipts(tx *store.Tx, cursor []byte) (next []byte, err error) {
+	const pageLength = 1024
+	table, rowCount := store.NewKey(tableReceipts), 0
+	if len(cursor) == 0 {
+		cursor = table.AppendString("").End()
+	}
+	err = tx.Scan(cursor, table.End(), func(key, value []byte) (bool, error) {
+		if rowCount++; rowCount > pageLength {
+			next = slices.Clone(key)
+			return false, nil
+		}
+		fields := store.NewKeyDecoder(key)
+		owner, sequence := fields.ReadString(), fields.ReadUint64()
+		if err := fields.Err(); err != nil {
+			return false, err
+		}
+		prefixLength := len(table.AppendString(owner).AppendUint64(sequence))
+		tx.Set(append(buildReceiptKey(address.Address(owner), sequence), key[prefixLength:]...), value)
+		tx.Delete(key)
+		return true, nil
+	})
+	return next, err
+}
+
+// ListMigrations returns the steps to the store formats 5 and 6. Those to 5 delete what devices no longer read.
 func ListMigrations() []store.Migration {
 	return []store.Migration{
+		{Format: 6, Name: "receipts by sequence", Step: reorderReceipts}, // The others read the new keys.
 		store.NewRangeDeletion(5, "claims", store.NewKey(tableFormat4Claims), store.NewKey(tableFormat4LocalDelivery).End()),
 		{Format: 5, Name: "receipts of submissions", Step: func(tx *store.Tx, cursor []byte) ([]byte, error) {
 			if len(cursor) == 0 {

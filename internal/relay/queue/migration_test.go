@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/relay/store"
 )
@@ -59,5 +60,37 @@ func TestQueueOfFormat2IsDelivered(t *testing.T) {
 		if slices.Sort(delivered); !slices.Equal(delivered, expected) || len(dataByTicket) != 3 || f.countRows(tableFormat2Ready, tableFormat2Retry) > 0 {
 			t.Errorf("%q were delivered with %d different first tickets, expected %q with 3", delivered, len(dataByTicket), expected)
 		}
+	})
+}
+
+func TestReceiptsOfFormat5AreFoundAfterTheMigration(t *testing.T) {
+	const receiptCount = 700
+	runFixture(t, func(t *testing.T, f *fixture) {
+		formatOwner := func(sequence uint64) address.Address {
+			return address.Address(fmt.Sprintf("%d@%s", sequence%7, localDomain))
+		}
+		require.NoError(t, f.store.Update(t.Context(), func(tx *store.Tx) error {
+			for sequence := range uint64(receiptCount) {
+				key := store.NewKey(tableReceipts).AppendString(formatOwner(sequence).String()).AppendUint64(sequence)
+				tx.Set(key, receipt{epoch: 1, hasExceptions: true, domains: []byte(one + " ")}.encode())
+				tx.Set(key.AppendString(one).AppendUint64(sequence), exceptionRow{isSkipped: true}.encode())
+			}
+			return nil
+		}))
+		for cursor, isFirst := []byte(nil), true; isFirst || len(cursor) > 0; isFirst = false {
+			require.NoError(t, f.store.Update(t.Context(), func(tx *store.Tx) (err error) {
+				cursor, err = reorderReceipts(tx, cursor)
+				return err
+			}))
+		}
+		require.Equal(t, 2*receiptCount, f.countRows(tableReceipts))
+		require.NoError(t, f.store.View(t.Context(), func(reader store.Reader) error {
+			for sequence := range uint64(receiptCount) {
+				progress, err := f.queue.GetProgress(reader, formatOwner(sequence), Ticket{1, sequence})
+				require.NoError(t, err)
+				require.Equal(t, []string{one}, progress.Skipped)
+			}
+			return nil
+		}))
 	})
 }

@@ -28,8 +28,10 @@ type receipt struct {
 	domains []byte
 }
 
+// buildReceiptKey starts with the sequence, so that no compaction rewrites the older receipts. The empty
+// string before it sorts these keys before those of earlier formats, which start with the owner.
 func buildReceiptKey(owner address.Address, sequence uint64) store.Key {
-	return store.NewKey(tableReceipts).AppendString(owner.String()).AppendUint64(sequence)
+	return store.NewKey(tableReceipts).AppendString("").AppendUint64(sequence).AppendString(owner.String())
 }
 
 func (r receipt) encode() []byte {
@@ -196,7 +198,7 @@ func scanReceipts(reader store.Reader, lower, upper store.Key, visit func(*track
 	var current *trackedMessage
 	err := reader.Scan(lower, upper, func(key, value []byte) (_ bool, err error) {
 		fields := store.NewKeyDecoder(key)
-		owner, sequence := address.Address(fields.ReadString()), fields.ReadUint64()
+		_, sequence, owner := fields.ReadString(), fields.ReadUint64(), address.Address(fields.ReadString())
 		if current != nil && (current.owner != owner || current.sequence != sequence) {
 			finished := current
 			if current = nil; !visit(finished) {

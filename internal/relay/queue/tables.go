@@ -22,7 +22,7 @@ const (
 	tableRetry
 	// tableStreams has a streamRow by domain and stream.
 	tableStreams
-	// tableReceipts has a receipt by owner and sequence, and its exceptions by
+	// tableReceipts has a receipt by sequence and owner, and its exceptions by
 	// those, the domain and the sequence of the section.
 	tableReceipts
 	// tableUsage has the charge for tableBacklog and tableRetry, by owner and stream.

@@ -44,7 +44,8 @@ func TestRowsOfVersion1AreDelivered(t *testing.T) {
 					return errors.Join(fmt.Errorf("the blob has the ID %d, expected %d", id, expected), err)
 				}
 			}
-			return nil
+			_, err := reorderReceipts(tx, nil)
+			return err
 		}))
 		f.startQueue()
 		f.requireProgress(parseTicket("deferred"), "exceptions[bob@one.test:452]")
