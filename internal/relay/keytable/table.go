@@ -37,6 +37,14 @@ func (a *Array[T]) Append(element T) uint32 {
 	return index
 }
 
+// Extend adds count elements, and returns the index of the first. They may have the values from before a Truncate.
+func (a *Array[T]) Extend(count int) uint32 {
+	for a.length += count; a.length > len(a.pages)*pageLength; {
+		a.pages = append(a.pages, new([pageLength]T))
+	}
+	return uint32(a.length - count)
+}
+
 // Truncate keeps the first length elements.
 func (a *Array[T]) Truncate(length int) { a.length = min(a.length, length) }
 

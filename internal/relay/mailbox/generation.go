@@ -8,18 +8,38 @@ import (
 	"example.org/vostok/internal/relay/store"
 )
 
-// prefetchedMailboxes is the number of mailboxes whose entries the indexer loads together.
-const prefetchedMailboxes = 32
+const (
+	// prefetchedMailboxes is the number of mailboxes whose entries the indexer loads together.
+	prefetchedMailboxes = 32
+	// The slices of a mailbox are adjacent in blocks, so that few of them cost a cache miss. Each
+	// block is twice as long as the last, up to maxBlockLength. See journal/takeover-cost.md.
+	minBlockLength, maxBlockLength = 2, 16
+)
 
 // journalSlice is the part of an entry that differs among the recipients of an update.
 type journalSlice struct {
 	// previous is the index of the mailbox's preceding slice, plus 1, or 0.
 	previous, uid, update uint32
 	// gapAndTag has the gap's length above the key packet's tag.
-	gapAndTag uint32
-	// mailbox is the index in generation.heads. previousInBucket is like previous, for generation.buckets.
-	mailbox, previousInBucket uint32
-	deliveryID                int64
+	gapAndTag  uint32
+	deliveryID int64
+}
+
+// sliceList is the slices that one mailbox has in a generation.
+type sliceList struct {
+	// latest is the index of the latest slice, plus 1, or 0.
+	latest, length uint32
+	// firstUID is that of the oldest slice, and byteCount the sum of all sizes.
+	firstUID  uint32
+	byteCount int64
+}
+
+// getNextBlockLength returns 0 if the block of the latest slice has room for another.
+func (l *sliceList) getNextBlockLength() uint32 {
+	if end := l.length + minBlockLength; end%maxBlockLength == 0 || end&(end-1) == 0 {
+		return min(end, maxBlockLength)
+	}
+	return 0
 }
 
 // journalUpdate is the rest of an entry.
@@ -28,7 +48,7 @@ type journalUpdate struct {
 	size, offset, keyPacketsLength, senderLength, keyPacketLength, bits uint32
 }
 
-// tailEntry is an entry in a generation. Apart from previousInBucket, it does not change once it is committed.
+// tailEntry is an entry in a generation. It does not change once it is committed.
 type tailEntry struct {
 	*journalSlice
 	*journalUpdate
@@ -54,25 +74,22 @@ type generation struct {
 	id            uint32
 	firstSequence uint64
 	isSealed      bool
-	// rowEnds has the length of slices after each row.
+	// rowEnds has the length of updates after each row.
 	rowEnds []uint32
 	slices  keytable.Array[journalSlice]
 	updates keytable.Array[journalUpdate]
-	// heads has, by local part, the index of the mailbox's latest slice, plus 1.
-	heads keytable.Table[uint32]
-	// buckets is a hash table of the slices that have a delivery ID; see id_index.go.
-	buckets []uint32
+	heads   keytable.Table[sliceList] // by local part
 }
 
 func (g *generation) measure() int {
-	const rowBytes, sliceBytes, updateBytes, mailboxBytes, bucketBytes = 8, 32, 56, 48, 4
-	return len(g.rowEnds)*rowBytes + len(g.buckets)*bucketBytes + g.slices.Len()*sliceBytes + g.updates.Len()*updateBytes + g.heads.Len()*mailboxBytes
+	const rowBytes, sliceBytes, updateBytes, mailboxBytes = 8, 24, 56, 64
+	return len(g.rowEnds)*rowBytes + g.slices.Len()*sliceBytes + g.updates.Len()*updateBytes + g.heads.Len()*mailboxBytes
 }
 
 func (g *generation) getNextSequence() uint64 { return g.firstSequence + uint64(len(g.rowEnds)) }
 
-// countSlicesBefore returns the number of slices in the rows before sequence.
-func (g *generation) countSlicesBefore(sequence uint64) uint32 {
+// countUpdatesBefore returns the number of updates in the rows before sequence.
+func (g *generation) countUpdatesBefore(sequence uint64) uint32 {
 	if sequence <= g.firstSequence || len(g.rowEnds) == 0 {
 		return 0
 	}
@@ -81,21 +98,20 @@ func (g *generation) countSlicesBefore(sequence uint64) uint32 {
 
 // addRow copies the entries of value. slots is nil, or has an element for each.
 func (g *generation) addRow(value []byte, slots []*journalSlot) error {
-	firstSlice := uint32(g.slices.Len())
 	err := g.appendEntries(value, slots)
-	if g.addToBuckets(firstSlice); err != nil {
+	if err != nil {
 		g.removeLastRow()
 	}
 	return err
 }
 
-// appendEntries is addRow without the buckets. It keeps a row that is invalid.
+// appendEntries is addRow, except that it keeps a row that is invalid.
 func (g *generation) appendEntries(value []byte, slots []*journalSlot) error {
 	var codec entryCodec
 	row, sequence := store.NewDecoder(value, journalVersion), g.getNextSequence()
 	for index := range row.ReadCount() {
-		if slots != nil && index%keytable.PrefetchLength == 0 {
-			g.prefetchHeads(slots[index:min(index+keytable.PrefetchLength, len(slots))])
+		if index%prefetchedMailboxes == 0 && slots != nil {
+			g.prefetchBlocks(slots[index:min(index+prefetchedMailboxes, len(slots))])
 		}
 		local, n := row.ReadSharedBytes(), codec.readNumbers(row)
 		slot := &journalSlot{}
@@ -113,58 +129,67 @@ func (g *generation) appendEntries(value []byte, slots []*journalSlot) error {
 		if index == 0 || update != *g.updates.At(uint32(g.updates.Len() - 1)) {
 			g.updates.Append(update)
 		}
-		head := g.heads.At(slot.mailbox)
-		*head = 1 + g.slices.Append(journalSlice{
-			previous: *head, uid: uint32(n[fieldUID]), update: uint32(g.updates.Len() - 1), gapAndTag: uint32(n[fieldGapLength]<<tagBitCount | n[fieldKeyPacketTag]),
-			mailbox: slot.mailbox, deliveryID: n[fieldDeliveryID],
-		})
+		list := g.heads.At(slot.mailbox)
+		position := list.latest
+		if blockLength := list.getNextBlockLength(); blockLength > 0 {
+			position = g.slices.Extend(int(blockLength))
+		}
+		*g.slices.At(position) = journalSlice{
+			previous: list.latest, uid: uint32(n[fieldUID]), update: uint32(g.updates.Len() - 1), gapAndTag: uint32(n[fieldGapLength]<<tagBitCount | n[fieldKeyPacketTag]),
+			deliveryID: n[fieldDeliveryID],
+		}
+		if list.length == 0 {
+			list.firstUID = uint32(n[fieldUID])
+		}
+		list.latest, list.length, list.byteCount = position+1, list.length+1, list.byteCount+int64(update.size)
 	}
-	g.rowEnds = append(g.rowEnds, uint32(g.slices.Len()))
+	g.rowEnds = append(g.rowEnds, uint32(g.updates.Len()))
 	if err := row.Finish(); err != nil {
 		return fmt.Errorf("read journal row %d: %w", sequence, err)
 	}
 	return nil
 }
 
-// prefetchWords brings words into the processor's cache. Cache misses overlap only in a loop as short as
-// this one. It returns no useful value.
+// prefetchBlocks brings the lists of slots, and the ends of their blocks, into the processor's cache. It returns no useful value.
 //
 //go:noinline
-func prefetchWords(words []*uint32) (sum uint32) {
-	for _, word := range words {
-		sum += *word
+func (g *generation) prefetchBlocks(slots []*journalSlot) (sum uint32) {
+	var positions [prefetchedMailboxes]uint32
+	for index, slot := range slots {
+		if slot.generationID == g.id {
+			positions[index] = g.heads.At(slot.mailbox).latest
+		}
+	}
+	for _, position := range positions[:len(slots)] {
+		if int(position) < g.slices.Len() {
+			sum += g.slices.At(position).gapAndTag
+		}
 	}
 	return sum
 }
 
-// prefetchHeads takes up to keytable.PrefetchLength slots.
-func (g *generation) prefetchHeads(slots []*journalSlot) {
-	var buffer [keytable.PrefetchLength]*uint32
-	heads := buffer[:0]
-	for _, slot := range slots {
-		if slot.generationID == g.id {
-			heads = append(heads, g.heads.At(slot.mailbox))
-		}
-	}
-	prefetchWords(heads)
-}
-
-// removeLastRow visits every mailbox, which takes a millisecond on the largest relays.
+// removeLastRow visits every mailbox, which takes some milliseconds on the largest relays.
 // Only a transaction that fails after its deliveries causes it.
 func (g *generation) removeLastRow() {
 	g.rowEnds = g.rowEnds[:len(g.rowEnds)-1]
-	keptCount := g.countSlicesBefore(g.getNextSequence())
-	if int(keptCount) == g.slices.Len() {
+	keptCount := g.countUpdatesBefore(g.getNextSequence())
+	if int(keptCount) == g.updates.Len() {
 		return
 	}
+	// The blocks that only this row has used are the last ones.
+	sliceCount := uint32(g.slices.Len())
 	for mailbox := range uint32(g.heads.Len()) {
-		for head := g.heads.At(mailbox); *head > keptCount; {
-			*head = g.slices.At(*head - 1).previous
+		for list := g.heads.At(mailbox); list.latest > 0 && g.slices.At(list.latest-1).update >= keptCount; {
+			position := list.latest - 1
+			removed := g.slices.At(position)
+			list.latest, list.length, list.byteCount = removed.previous, list.length-1, list.byteCount-int64(g.updates.At(removed.update).size)
+			if list.getNextBlockLength() > 0 {
+				sliceCount = min(sliceCount, position)
+			}
 		}
 	}
-	g.removeFromBuckets(keptCount)
-	g.updates.Truncate(int(g.slices.At(keptCount).update))
-	g.slices.Truncate(int(keptCount))
+	g.updates.Truncate(int(keptCount))
+	g.slices.Truncate(int(sliceCount))
 }
 
 // prefetchEntries brings the entries of up to prefetchedMailboxes into the processor's cache. Each entry
@@ -175,7 +200,7 @@ func (g *generation) prefetchEntries(mailboxes []uint32) (sum uint32) {
 	var buffer [prefetchedMailboxes]uint32
 	cursors := buffer[:min(len(mailboxes), len(buffer))]
 	for index := range cursors {
-		cursors[index] = *g.heads.At(mailboxes[index])
+		cursors[index] = g.heads.At(mailboxes[index]).latest
 	}
 	for len(cursors) > 0 {
 		cursors = slices.DeleteFunc(cursors, func(cursor uint32) bool { return cursor == 0 })
@@ -189,19 +214,19 @@ func (g *generation) prefetchEntries(mailboxes []uint32) (sum uint32) {
 }
 
 // collectEntries appends, newest first, the entries of a mailbox that have a UID of
-// at least firstUID and are within bounds.
-func (g *generation) collectEntries(entries []tailEntry, local string, firstUID uint32, bounds journalBounds) []tailEntry {
+// at least firstUID and are within bounds. Unless ids is nil, they must also have one of ids, which is sorted.
+func (g *generation) collectEntries(entries []tailEntry, local string, firstUID uint32, bounds journalBounds, ids []int64) []tailEntry {
 	mailbox, found := g.heads.Find(local)
 	if !found {
 		return entries
 	}
-	start, end := g.countSlicesBefore(bounds.first), g.countSlicesBefore(bounds.next)
-	for next := *g.heads.At(mailbox); next > start; {
+	start, end := g.countUpdatesBefore(bounds.first), g.countUpdatesBefore(bounds.next)
+	for next := g.heads.At(mailbox).latest; next > 0; {
 		slice := g.slices.At(next - 1)
-		if slice.uid < firstUID {
+		if slice.uid < firstUID || slice.update < start {
 			break
 		}
-		if next <= end {
+		if _, hasID := slices.BinarySearch(ids, slice.deliveryID); slice.update < end && (hasID || ids == nil) {
 			entries = append(entries, tailEntry{slice, g.updates.At(slice.update)})
 		}
 		next = slice.previous

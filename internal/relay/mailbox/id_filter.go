@@ -32,6 +32,8 @@ const (
 	maxLockedQueries = 256
 )
 
+var filterSeed = maphash.MakeSeed()
+
 // coverage is what a filter knows about one mailbox.
 type coverage uint8
 
@@ -54,7 +56,7 @@ type idFilter struct {
 }
 
 func (f *idFilter) locateID(id api.DeliveryID) (word *uint64, mask uint64) {
-	hash := maphash.Comparable(bucketSeed, encodeID(id))
+	hash := maphash.Comparable(filterSeed, encodeID(id))
 	index, _ := bits.Mul64(hash, uint64(len(f.words)))
 	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
 }

@@ -147,7 +147,7 @@ func (s *Service) indexMailboxes(tx *store.Tx, sealed *generation, mailboxes []u
 		}
 		current, err := s.openMailbox(tx, address.Address(string(sealed.heads.GetKey(mailbox))+s.addressSuffix))
 		// The pass over an earlier generation may have indexed the mailbox.
-		if head := *sealed.heads.At(mailbox); err == nil && current.tailLength > 0 && head > 0 && sealed.slices.At(head-1).uid >= current.tailUID {
+		if head := sealed.heads.At(mailbox).latest; err == nil && current.tailLength > 0 && head > 0 && sealed.slices.At(head-1).uid >= current.tailUID {
 			entryCount += int(current.tailLength)
 			err = s.indexTail(tx, current)
 		}

@@ -135,29 +135,32 @@ func (c *journalCache) appendRow(tx *store.Tx, row []byte, slots []*journalSlot)
 // listEntries returns the entries of owner with a UID of at least firstUID, in
 // ascending order. It reuses buffer.
 func (c *journalCache) listEntries(reader store.Reader, owner address.Address, firstUID uint32, buffer []tailEntry) ([]tailEntry, error) {
-	entries, err := c.collectEntries(reader, buffer[:0], func(source *generation, entries []tailEntry, bounds journalBounds) []tailEntry {
-		return source.collectEntries(entries, owner.Local(), firstUID, bounds)
-	})
+	entries, err := c.collectEntries(reader, buffer[:0], owner, firstUID, nil)
 	slices.Reverse(entries)
 	return entries, err
 }
 
-// findEntries returns those entries of listEntries that have one of ids, in no particular order.
+// findEntries returns those entries of listEntries that have one of ids, newest first.
 func (c *journalCache) findEntries(reader store.Reader, owner address.Address, firstUID uint32, ids []api.DeliveryID) ([]tailEntry, error) {
-	return c.collectEntries(reader, nil, func(source *generation, entries []tailEntry, bounds journalBounds) []tailEntry {
-		return source.findEntries(entries, owner.Local(), firstUID, bounds, ids)
-	})
+	numbers := make([]int64, 0, len(ids))
+	for _, id := range ids {
+		if !id.IsZero() {
+			numbers = append(numbers, int64(encodeID(id)))
+		}
+	}
+	slices.Sort(numbers)
+	return c.collectEntries(reader, nil, owner, firstUID, numbers)
 }
 
-// collectEntries passes entries through collect for each generation of reader's journal, newest first.
-func (c *journalCache) collectEntries(reader store.Reader, entries []tailEntry, collect func(*generation, []tailEntry, journalBounds) []tailEntry) ([]tailEntry, error) {
+// collectEntries is generation.collectEntries for all generations of reader's journal, newest first.
+func (c *journalCache) collectEntries(reader store.Reader, entries []tailEntry, owner address.Address, firstUID uint32, ids []int64) ([]tailEntry, error) {
 	bounds, err := c.synchronize(reader)
 	if err != nil || bounds.first == bounds.next {
 		return entries, err
 	}
 	c.mutex.RLock()
 	for _, cached := range slices.Backward(c.generations) {
-		entries = collect(cached, entries, bounds)
+		entries = cached.collectEntries(entries, owner.Local(), firstUID, bounds, ids)
 	}
 	dropped := journalBounds{bounds.first, min(c.bounds.first, bounds.next)}
 	c.mutex.RUnlock()
@@ -166,7 +169,7 @@ func (c *journalCache) collectEntries(reader store.Reader, entries []tailEntry, 
 		if err != nil {
 			return nil, err
 		}
-		entries = collect(old, entries, dropped)
+		entries = old.collectEntries(entries, owner.Local(), firstUID, dropped, ids)
 	}
 	return entries, nil
 }

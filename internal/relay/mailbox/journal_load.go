@@ -56,7 +56,6 @@ func (g *generation) loadRows(reader store.Reader, endSequence uint64) error {
 	if err == nil && g.getNextSequence() < endSequence {
 		err = fmt.Errorf("journal row %d is missing: %w", g.getNextSequence(), store.ErrCorrupt)
 	}
-	g.addToBuckets(0)
 	return err
 }
 
@@ -68,8 +67,8 @@ type partialTail struct {
 	byteCount                 int64
 }
 
-// completeHeaders adds the tails in parts to the preloaded headers, with one sequential pass. The first
-// delivery to each mailbox would otherwise follow its entries, with a cache miss for each, while chat waits.
+// completeHeaders adds the tails in parts to the preloaded headers. The first
+// delivery to each mailbox would otherwise follow its entries, while chat waits.
 func (s *Service) completeHeaders(parts []*generation, uidSkip uint64) {
 	tails := make([][]partialTail, len(parts))
 	var readers sync.WaitGroup
@@ -108,12 +107,17 @@ func (s *Service) sumTails(g *generation) []partialTail {
 			}
 		}
 	}
-	for index := range uint32(g.slices.Len()) {
-		slice := g.slices.At(index)
-		if tail := &tails[slice.mailbox]; slice.uid < tail.firstUID {
-			tail.length, tail.byteCount = 0, 0
-		} else {
-			tail.nextUID, tail.length, tail.byteCount = slice.uid+1, tail.length+1, tail.byteCount+int64(g.updates.At(slice.update).size)
+	for mailbox := range tails {
+		tail, list := &tails[mailbox], g.heads.At(uint32(mailbox))
+		if list.length == 0 {
+			continue
+		}
+		if tail.nextUID = g.slices.At(list.latest-1).uid + 1; list.firstUID >= tail.firstUID {
+			tail.length, tail.byteCount = list.length, list.byteCount
+			continue
+		}
+		for slice := g.slices.At(list.latest - 1); slice.uid >= tail.firstUID; slice = g.slices.At(slice.previous - 1) {
+			tail.length, tail.byteCount = tail.length+1, tail.byteCount+int64(g.updates.At(slice.update).size)
 		}
 	}
 	return tails
