@@ -1,6 +1,9 @@
 package mailbox
 
 import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -42,16 +45,25 @@ func (l *sliceList) getNextBlockLength() uint32 {
 	return 0
 }
 
-// journalUpdate is the rest of an entry.
+// journalUpdate is the part of an entry that the recipients of an update share. A small relay, and the target
+// of a drain, have almost one for each slice, so its size decides how many slices a generation holds.
 type journalUpdate struct {
-	pack, blob, received, clockOffset                                   int64
-	size, offset, keyPacketsLength, senderLength, keyPacketLength, bits uint32
+	blob                                            int64
+	size, offset, keyPacketsLength, keyPacketLength uint32
+	// batch is the index in generation.batches.
+	batch uint32
+	// A sender has at most address.MaxLength bytes.
+	senderLength, bits uint16
 }
+
+// journalBatch is the rest of an entry, which is the same throughout a row.
+type journalBatch struct{ pack, received, clockOffset int64 }
 
 // tailEntry is an entry in a generation. It does not change once it is committed.
 type tailEntry struct {
 	*journalSlice
 	*journalUpdate
+	*journalBatch
 }
 
 func (e tailEntry) getNumbers() entryNumbers {
@@ -78,12 +90,13 @@ type generation struct {
 	rowEnds []uint32
 	slices  keytable.Array[journalSlice]
 	updates keytable.Array[journalUpdate]
+	batches keytable.Array[journalBatch]
 	heads   keytable.Table[sliceList] // by local part
 }
 
 func (g *generation) measure() int {
-	const rowBytes, sliceBytes, updateBytes, mailboxBytes = 8, 24, 56, 64
-	return len(g.rowEnds)*rowBytes + g.slices.Len()*sliceBytes + g.updates.Len()*updateBytes + g.heads.Len()*mailboxBytes
+	const rowBytes, sliceBytes, updateBytes, batchBytes, mailboxBytes = 8, 24, 32, 24, 64
+	return len(g.rowEnds)*rowBytes + g.batches.Len()*batchBytes + g.slices.Len()*sliceBytes + g.updates.Len()*updateBytes + g.heads.Len()*mailboxBytes
 }
 
 func (g *generation) getNextSequence() uint64 { return g.firstSequence + uint64(len(g.rowEnds)) }
@@ -121,10 +134,12 @@ func (g *generation) appendEntries(value []byte, slots []*journalSlot) error {
 		if slots == nil || slot.generationID != g.id {
 			*slot = journalSlot{g.id, g.heads.FindOrAdd(string(local))}
 		}
+		if batch := (journalBatch{n[fieldPack], n[fieldReceived], n[fieldClockOffset]}); index == 0 || batch != *g.batches.At(uint32(g.batches.Len() - 1)) {
+			g.batches.Append(batch)
+		}
 		update := journalUpdate{
-			pack: n[fieldPack], blob: n[fieldBlob], received: n[fieldReceived], clockOffset: n[fieldClockOffset], size: uint32(n[fieldSize]),
-			offset: uint32(n[fieldOffset]), keyPacketsLength: uint32(n[fieldKeyPacketsLength]), senderLength: uint32(n[fieldSenderLength]),
-			keyPacketLength: uint32(n[fieldKeyPacketLength]), bits: uint32(n[fieldBits]),
+			blob: n[fieldBlob], size: uint32(n[fieldSize]), offset: uint32(n[fieldOffset]), keyPacketsLength: uint32(n[fieldKeyPacketsLength]),
+			keyPacketLength: uint32(n[fieldKeyPacketLength]), batch: uint32(g.batches.Len() - 1), senderLength: uint16(n[fieldSenderLength]), bits: uint16(n[fieldBits]),
 		}
 		if index == 0 || update != *g.updates.At(uint32(g.updates.Len() - 1)) {
 			g.updates.Append(update)
@@ -188,8 +203,35 @@ func (g *generation) removeLastRow() {
 			}
 		}
 	}
+	g.batches.Truncate(int(g.updates.At(keptCount).batch))
 	g.updates.Truncate(int(keptCount))
 	g.slices.Truncate(int(sliceCount))
+}
+
+// sortMailboxes returns the indexes in heads in the order of their rows: by the length of the local part, and then by its bytes.
+func (g *generation) sortMailboxes() []uint32 {
+	type rankedMailbox struct {
+		// rank has the length and the first bytes, so that most comparisons read no key.
+		rank    uint64
+		mailbox uint32
+	}
+	ranked, mailboxes := make([]rankedMailbox, g.heads.Len()), make([]uint32, g.heads.Len())
+	for mailbox := range uint32(len(ranked)) {
+		key := g.heads.GetKey(mailbox)
+		prefix := [8]byte{byte(len(key))}
+		copy(prefix[1:], key)
+		ranked[mailbox] = rankedMailbox{binary.BigEndian.Uint64(prefix[:]), mailbox}
+	}
+	slices.SortFunc(ranked, func(first, second rankedMailbox) int {
+		if first.rank != second.rank {
+			return cmp.Compare(first.rank, second.rank)
+		}
+		return bytes.Compare(g.heads.GetKey(first.mailbox), g.heads.GetKey(second.mailbox))
+	})
+	for index := range ranked {
+		mailboxes[index] = ranked[index].mailbox
+	}
+	return mailboxes
 }
 
 // prefetchEntries brings the entries of up to prefetchedMailboxes into the processor's cache. Each entry
@@ -197,7 +239,7 @@ func (g *generation) removeLastRow() {
 //
 //go:noinline
 func (g *generation) prefetchEntries(mailboxes []uint32) (sum uint32) {
-	var buffer [prefetchedMailboxes]uint32
+	var buffer, updates [prefetchedMailboxes]uint32
 	cursors := buffer[:min(len(mailboxes), len(buffer))]
 	for index := range cursors {
 		cursors[index] = g.heads.At(mailboxes[index]).latest
@@ -206,8 +248,10 @@ func (g *generation) prefetchEntries(mailboxes []uint32) (sum uint32) {
 		cursors = slices.DeleteFunc(cursors, func(cursor uint32) bool { return cursor == 0 })
 		for index, cursor := range cursors {
 			slice := g.slices.At(cursor - 1)
-			update := g.updates.At(slice.update)
-			cursors[index], sum = slice.previous, sum+uint32(update.pack)+update.bits
+			cursors[index], updates[index] = slice.previous, slice.update
+		}
+		for _, index := range updates[:len(cursors)] {
+			sum += g.updates.At(index).size
 		}
 	}
 	return sum
@@ -227,7 +271,8 @@ func (g *generation) collectEntries(entries []tailEntry, local string, firstUID 
 			break
 		}
 		if _, hasID := slices.BinarySearch(ids, slice.deliveryID); slice.update < end && (hasID || ids == nil) {
-			entries = append(entries, tailEntry{slice, g.updates.At(slice.update)})
+			update := g.updates.At(slice.update)
+			entries = append(entries, tailEntry{slice, update, g.batches.At(update.batch)})
 		}
 		next = slice.previous
 	}

@@ -1,8 +1,6 @@
 package mailbox
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -94,14 +92,7 @@ func (s *Service) IndexJournal(ctx context.Context) error {
 	})
 	for _, cached := range sealed {
 		// In the order of the keys, each transaction writes one narrow range.
-		mailboxes := make([]uint32, cached.heads.Len())
-		for index := range mailboxes {
-			mailboxes[index] = uint32(index)
-		}
-		slices.SortFunc(mailboxes, func(first, second uint32) int {
-			firstKey, secondKey := cached.heads.GetKey(first), cached.heads.GetKey(second)
-			return cmp.Or(cmp.Compare(len(firstKey), len(secondKey)), bytes.Compare(firstKey, secondKey))
-		})
+		mailboxes := cached.sortMailboxes()
 		for err == nil && len(mailboxes) > 0 {
 			err = s.runIndexingStep(ctx, func(tx *store.Tx) (err error) {
 				mailboxes, err = s.indexMailboxes(tx, cached, mailboxes)
@@ -138,14 +129,15 @@ func (s *Service) runIndexingStep(ctx context.Context, step func(*store.Tx) erro
 // indexMailboxes returns the mailboxes of sealed that did not fit in the transaction.
 func (s *Service) indexMailboxes(tx *store.Tx, sealed *generation, mailboxes []uint32) (remaining []uint32, err error) {
 	entryCount := 0
+	var owners [prefetchedMailboxes]address.Address
 	for index, mailbox := range mailboxes {
 		if index == maxIndexedMailboxes || entryCount >= maxIndexedEntries {
 			return mailboxes[index:], nil
 		}
 		if index%prefetchedMailboxes == 0 {
-			sealed.prefetchEntries(mailboxes[index:])
+			s.prefetchMailboxes(sealed, mailboxes[index:min(index+prefetchedMailboxes, len(mailboxes))], owners[:])
 		}
-		current, err := s.openMailbox(tx, address.Address(string(sealed.heads.GetKey(mailbox))+s.addressSuffix))
+		current, err := s.openMailbox(tx, owners[index%prefetchedMailboxes])
 		// The pass over an earlier generation may have indexed the mailbox.
 		if head := sealed.heads.At(mailbox).latest; err == nil && current.tailLength > 0 && head > 0 && sealed.slices.At(head-1).uid >= current.tailUID {
 			entryCount += int(current.tailLength)
@@ -156,6 +148,18 @@ func (s *Service) indexMailboxes(tx *store.Tx, sealed *generation, mailboxes []u
 		}
 	}
 	return nil, nil
+}
+
+// prefetchMailboxes brings the headers and the entries of up to prefetchedMailboxes of sealed into the
+// processor's cache, and stores their addresses in owners.
+func (s *Service) prefetchMailboxes(sealed *generation, mailboxes []uint32, owners []address.Address) {
+	sealed.prefetchEntries(mailboxes)
+	var buffer [prefetchedMailboxes]string
+	for index, mailbox := range mailboxes {
+		owner := string(sealed.heads.GetKey(mailbox)) + s.addressSuffix
+		owners[index], buffer[index] = address.Address(owner), owner[:len(owner)-len(s.addressSuffix)]
+	}
+	s.headers.Prefetch(slices.Values(buffer[:len(mailboxes)]))
 }
 
 // indexTail moves the tail to runs, and saves the header.
