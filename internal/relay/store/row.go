@@ -75,14 +75,14 @@ type Decoder struct {
 
 // NewDecoder starts reading value, which must have the given version.
 func NewDecoder(value []byte, version byte) *Decoder {
-	d := &Decoder{remaining: value}
-	d.checkVersion(version) // NewDecoder must be inlined, so that d stays on its caller's stack.
-	return d
+	d := Decoder{remaining: value} // This function is short enough to be inlined, so d is not allocated.
+	d.readVersion(version)
+	return &d
 }
 
-func (d *Decoder) checkVersion(version byte) {
-	if header := d.consumeBytes(1); header != nil && header[0] != version {
-		d.setError(fmt.Errorf("row has version %d, expected %d", header[0], version))
+func (d *Decoder) readVersion(expected byte) {
+	if header := d.consumeBytes(1); header != nil && header[0] != expected {
+		d.setError(fmt.Errorf("row has version %d, expected %d", header[0], expected))
 	}
 }
 

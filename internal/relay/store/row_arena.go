@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/maphash"
 )
 
 const (
@@ -11,8 +10,8 @@ const (
 	// An entry starts with its version, the length of its key, and the length of its
 	// value plus one, or 0 for an absent row.
 	entryHeaderBytes = 8 + 2 + 2
-	// indexEntryBytes estimates what the index takes per entry.
-	indexEntryBytes = 28
+	// The index takes up to one part in indexShareDivisor of an arena.
+	indexShareDivisor = 8
 	// maxCachedRowBytes bounds a key and its value together.
 	maxCachedRowBytes = 4 << 10
 )
@@ -21,15 +20,16 @@ const (
 // entry, so its size costs the garbage collector nothing. It evicts its oldest chunk
 // first, and a hit in the older half of a nearly full one moves the entry to the end.
 //
-// Each method takes the key's hash under seed.
+// Each method takes the key's hash.
 type rowArena struct {
-	seed     maphash.Seed
 	maxBytes int
-	// index has the position of each entry. A key replaces another with its hash.
-	index  map[uint64]uint64
+	// index has the position of each entry. index.start is that of chunks[0].
+	index  rowIndex
 	chunks [][]byte
-	// start is the position of chunks[0].
-	start uint64
+}
+
+func newRowArena(maxBytes int) rowArena {
+	return rowArena{maxBytes: maxBytes, index: rowIndex{make([][bucketBytes / 8]uint64, 1), maxBytes / indexShareDivisor, arenaChunkBytes}}
 }
 
 // arenaEntry is the bytes of a chunk from the start of an entry.
@@ -55,23 +55,23 @@ func appendArenaEntry(output, key []byte, cached cachedRow) []byte {
 }
 
 func (a *rowArena) getEntry(position uint64) arenaEntry {
-	return a.chunks[(position-a.start)/arenaChunkBytes][position%arenaChunkBytes:]
+	return a.chunks[(position-a.index.start)/arenaChunkBytes][position%arenaChunkBytes:]
 }
 
 func (a *rowArena) countBytes() int {
-	return len(a.chunks)*arenaChunkBytes + len(a.index)*indexEntryBytes
+	return len(a.chunks)*arenaChunkBytes + len(a.index.buckets)*bucketBytes
 }
 
 // get returns a row whose value the caller owns.
 func (a *rowArena) get(hash uint64, key []byte) (cached cachedRow, found bool) {
-	position, found := a.index[hash]
+	position, found := a.index.find(hash)
 	if !found || !bytes.Equal(a.getEntry(position).getKey(), key) {
 		return cachedRow{}, false
 	}
 	if cached = a.getEntry(position).getRow(); !cached.exists {
 		cached.value = nil
 	}
-	if cached.row = cached.clone(); a.countBytes()+2*arenaChunkBytes > a.maxBytes/8*7 && position-a.start < uint64(len(a.chunks)/2*arenaChunkBytes) {
+	if cached.row = cached.clone(); a.countBytes()+2*arenaChunkBytes > a.maxBytes/8*7 && position-a.index.start < uint64(len(a.chunks)/2*arenaChunkBytes) {
 		a.appendEntry(hash, key, cached)
 	}
 	return cached, true
@@ -80,10 +80,10 @@ func (a *rowArena) get(hash uint64, key []byte) (cached cachedRow, found bool) {
 // put copies its arguments.
 func (a *rowArena) put(hash uint64, key []byte, cached cachedRow) {
 	if len(key)+len(cached.value) > maxCachedRowBytes {
-		delete(a.index, hash)
+		a.index.remove(hash)
 		return
 	}
-	if position, found := a.index[hash]; found {
+	if position, found := a.index.find(hash); found {
 		if entry := a.getEntry(position); len(entry.getKey()) == len(key) && len(entry.getRow().value) == len(cached.value) {
 			appendArenaEntry(entry[:0], key, cached)
 			return
@@ -94,6 +94,9 @@ func (a *rowArena) put(hash uint64, key []byte, cached cachedRow) {
 
 func (a *rowArena) appendEntry(hash uint64, key []byte, cached cachedRow) {
 	if len(a.chunks) == 0 || len(a.chunks[len(a.chunks)-1])+entryHeaderBytes+len(key)+len(cached.value) > arenaChunkBytes {
+		if a.index.start+uint64(len(a.chunks)+1)*arenaChunkBytes > positionMask {
+			*a = newRowArena(a.maxBytes) // The positions are used up.
+		}
 		var chunk []byte
 		for len(a.chunks) > 0 && a.countBytes()+arenaChunkBytes > a.maxBytes {
 			chunk = a.evictChunk()
@@ -104,20 +107,13 @@ func (a *rowArena) appendEntry(hash uint64, key []byte, cached cachedRow) {
 		a.chunks = append(a.chunks, chunk)
 	}
 	last := len(a.chunks) - 1
-	a.index[hash] = a.start + uint64(last*arenaChunkBytes+len(a.chunks[last]))
+	a.index.put(hash, a.index.start+uint64(last*arenaChunkBytes+len(a.chunks[last])))
 	a.chunks[last] = appendArenaEntry(a.chunks[last], key, cached)
 }
 
 // evictChunk drops the oldest chunk, and returns it empty.
 func (a *rowArena) evictChunk() []byte {
 	chunk := a.chunks[0]
-	for offset := 0; offset < len(chunk); {
-		entry := arenaEntry(chunk[offset:])
-		if hash := maphash.Bytes(a.seed, entry.getKey()); a.index[hash] == a.start+uint64(offset) {
-			delete(a.index, hash)
-		}
-		offset += entryHeaderBytes + len(entry.getKey()) + len(entry.getRow().value)
-	}
-	a.chunks[0], a.chunks, a.start = nil, a.chunks[1:], a.start+arenaChunkBytes
+	a.chunks[0], a.chunks, a.index.start = nil, a.chunks[1:], a.index.start+arenaChunkBytes
 	return chunk[:0]
 }

@@ -48,7 +48,7 @@ type tableCache struct {
 func newRowCache(maxBytes int) *rowCache {
 	c := &rowCache{seed: maphash.MakeSeed()}
 	for index := range c.shards {
-		c.shards[index].rows = rowArena{seed: c.seed, maxBytes: maxBytes / rowCacheShardCount, index: map[uint64]uint64{}}
+		c.shards[index].rows = newRowArena(maxBytes / rowCacheShardCount)
 	}
 	return c
 }
@@ -80,7 +80,7 @@ func (c *rowCache) recordWrite(key []byte, written row) {
 	if written.exists && (Table(key[0]) != TableMessages || len(written.value) <= maxCachedRunBytes) {
 		shard.rows.put(hash, key, cachedRow{written, version(c.started.Load())})
 	} else {
-		delete(shard.rows.index, hash)
+		shard.rows.index.remove(hash)
 	}
 }
 

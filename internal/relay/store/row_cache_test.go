@@ -2,8 +2,9 @@ package store
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
-	"hash/maphash"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -16,12 +17,12 @@ import (
 // Eviction may lose a row, and must never bring back an earlier value.
 func TestRowArenaMatchesModelWithinItsBound(t *testing.T) {
 	const maxBytes = 8 * arenaChunkBytes
-	arena, model := rowArena{seed: maphash.MakeSeed(), maxBytes: maxBytes, index: map[uint64]uint64{}}, map[string]cachedRow{}
+	arena, model := newRowArena(maxBytes), map[string]cachedRow{}
 	hotKey, random := buildTestKey(0), rand.New(rand.NewPCG(0, 1))
-	arena.put(maphash.Bytes(arena.seed, hotKey), hotKey, cachedRow{})
+	arena.put(hashTestKey(hotKey), hotKey, cachedRow{})
 	for step := range 50_000 {
 		key := buildTestKey(1 + random.IntN(1+random.IntN(2000)))
-		hash, expected := maphash.Bytes(arena.seed, key), model[string(key)]
+		hash, expected := hashTestKey(key), model[string(key)]
 		if actual, found := arena.get(hash, key); found && (actual.exists != expected.exists || actual.since != expected.since || !bytes.Equal(actual.value, expected.value)) {
 			t.Fatalf("at step %d, key %x has %v, expected %v", step, key, actual, expected)
 		}
@@ -31,10 +32,37 @@ func TestRowArenaMatchesModelWithinItsBound(t *testing.T) {
 		}
 		arena.put(hash, key, next)
 		model[string(key)] = next
-		if _, found := arena.get(maphash.Bytes(arena.seed, hotKey), hotKey); !found || len(arena.chunks)*arenaChunkBytes > maxBytes {
+		if _, found := arena.get(hashTestKey(hotKey), hotKey); !found || len(arena.chunks)*arenaChunkBytes > maxBytes {
 			t.Fatalf("at step %d there are %d chunks, and the hot key is cached: %t", step, len(arena.chunks), found)
 		}
 	}
+}
+
+func hashTestKey(key []byte) uint64 {
+	digest := sha256.Sum256(key)
+	return binary.BigEndian.Uint64(digest[:])
+}
+
+// Few distinct hashes fill the buckets, and the positions run out on the way.
+func TestRowArenaReturnsNoEarlierValueAfterCollisions(t *testing.T) {
+	arena, model, random := newRowArena(4*arenaChunkBytes), map[string]version{}, rand.New(rand.NewPCG(0, 1))
+	arena.index.start = positionMask + 1 - 20*arenaChunkBytes
+	hitCount := 0
+	for step := range version(50_000) {
+		key := buildTestKey(random.IntN(60))
+		hash := hashTestKey(key) & (0xf8<<56 | 1<<positionBits)
+		if actual, found := arena.get(hash, key); found {
+			require.Equal(t, model[string(key)], actual.since, "version at step %d", step)
+			hitCount++
+		}
+		if model[string(key)] = step; random.IntN(5) == 0 {
+			arena.index.remove(hash)
+		} else {
+			arena.put(hash, key, cachedRow{row{make([]byte, random.IntN(100)), true}, step})
+		}
+	}
+	require.Positive(t, hitCount)
+	require.Less(t, arena.index.start, uint64(positionMask/2))
 }
 
 // Each transaction moves a token to another key. Views of any age must find it exactly
@@ -109,4 +137,25 @@ func TestFilterAnswersForAbsentKeysOfItsVersions(t *testing.T) {
 			t.Errorf("a present row is %d, and %d of 1000 absent ones need no read; expected 1 and at least 990", value, answeredCount)
 		}
 	})
+}
+
+// BenchmarkRowCache reads and writes random rows of a full cache.
+func BenchmarkRowCache(b *testing.B) {
+	const keyCount = 400_000
+	cache, value, key := newRowCache(planMemory(Options{}.ApplyDefaults()).rowBytes), make([]byte, 100), make(Key, 0, 9)
+	cache.tables[TableAccount].isCached.Store(true)
+	buildKey := func() Key {
+		return binary.BigEndian.AppendUint64(append(key, byte(TableAccount)), rand.Uint64N(keyCount))
+	}
+	for range 4 * keyCount {
+		cache.recordWrite(buildKey(), row{value, true})
+	}
+	hitCount := 0
+	for b.Loop() {
+		if _, found := cache.find(buildKey(), 0); found {
+			hitCount++
+		}
+		cache.recordWrite(buildKey(), row{value[:90+rand.IntN(10)], true})
+	}
+	b.ReportMetric(float64(hitCount)/float64(b.N), "hits/op")
 }

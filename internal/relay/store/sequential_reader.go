@@ -12,7 +12,7 @@ import (
 // previous one of its table needs no search from the root. It bypasses the row cache.
 type sequentialReader struct {
 	blobReader
-	view viewReader
+	view *viewReader
 	// idleIterators lacks those of the running scans.
 	idleIterators map[Table]*pebble.Iterator
 	upperBound    []byte
@@ -22,7 +22,7 @@ type sequentialReader struct {
 // keys that ascend within each table. Several goroutines may call it with the reader of one view, but
 // each reader that it creates is for one goroutine.
 func ReadSequentially(reader Reader, use func(Reader) error) (err error) {
-	view, isView := reader.(viewReader)
+	view, isView := reader.(*viewReader)
 	if !isView {
 		return use(reader)
 	}

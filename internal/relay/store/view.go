@@ -82,8 +82,9 @@ func (s *Store) view(ctx context.Context, needsConfirmation bool, buffer *ReadBu
 	}
 	current := s.disk.acquireSnapshot()
 	defer current.release()
-	rows := cachedReader{pebbleReader{current.state, s.disk}, current.version}
-	return function(viewReader{rows, blobReader{rows: rows, disk: s.disk, cache: s.blobs, buffer: buffer}})
+	reader := &viewReader{cachedReader: cachedReader{pebbleReader{current.state, s.disk}, current.version}}
+	reader.blobReader = blobReader{rows: &reader.cachedReader, disk: s.disk, cache: s.blobs, buffer: buffer}
+	return function(reader)
 }
 
 // viewReader implements Reader on a snapshot.
