@@ -94,7 +94,8 @@
 // A holder that may not be the first to send queries the delivery IDs before step 3 queues
 // them, and drops those that a mailbox has. That applies to a standby, a takeover, a forced
 // release, a release without a lease that is over a minute late, a retry after a failure, and a
-// release to a relay that was down for 5 minutes and may be the standby. An unconfirmed
+// release to a relay that was down for 5 minutes and may be the standby. It also applies to one that
+// is 5 minutes late and has lacked a majority or seen another holder's claim. An unconfirmed
 // recipient is queried too, and is not sent while the query finds its relay down. The uploads
 // of a round share their queries. A relay that does not answer is left out of up to 10 leases,
 // a round apart.

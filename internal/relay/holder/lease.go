@@ -27,6 +27,8 @@ type memory struct {
 	hasAwaitedConfirmation bool
 	// isFailing means that the previous round had a ready recipient and no majority.
 	isFailing bool
+	// hasLackedMajority means that any round had, so another holder may have forced its release.
+	hasLackedMajority bool
 	// wroteAt is when the holder last wrote a claim or a report.
 	wroteAt time.Time
 	// failedAt is when a lease last could not be used, because the store refused the write.
@@ -380,7 +382,7 @@ func (r *round) endWait(since *time.Time) {
 // noteFailure records a ready round without a majority.
 func (r *round) noteFailure(now time.Time) {
 	r.startWait(&r.upload.waits.failingSince, now)
-	r.memory.isFailing = true
+	r.memory.isFailing, r.memory.hasLackedMajority = true, true
 }
 
 // mayForceRelease reports whether the wait for a majority is over. One failed round never

@@ -19,8 +19,8 @@ var foundCount = counter.New("release_found", "Updates that a holder did not sen
 
 // mayRepeat reports whether target may have the update although no progress record shows that: from another
 // holder, or from an attempt that failed after its batch had left. The first attempt of a holder that is
-// first and has its lease asks only after a long outage of target, which may be a standby that was cut off
-// and has forced its release. So a release without faults, or across a restart, costs no query.
+// first and has its lease asks only if a standby may have forced its release: after a lack of record relays, another
+// holder's claim, or a long outage of target, which may be that standby. So a release without faults, or across a restart, costs no query.
 func (s *Service) mayRepeat(t *task, target destination, now time.Time) bool {
 	u := t.upload
 	lateness, minOutage := now.Sub(u.holdEnd), t.timers.forcedRelease-2*t.timers.round
@@ -29,6 +29,8 @@ func (s *Service) mayRepeat(t *task, target destination, now time.Time) bool {
 		return true
 	} else if lateness < minOutage {
 		return false
+	} else if t.memory.hasLackedMajority || u.waits.claim.claimant != 0 {
+		return true
 	}
 	state := s.options.Queue.GetDestination(target.domain)
 	return min(state.LastOutage, state.RecoveredAt.Sub(u.holdEnd)) >= minOutage

@@ -29,3 +29,10 @@ func TestPrecheckRequestsAreLimitedPerRelay(t *testing.T) {
 		require.Equal(t, queries, slices.Concat(requests...))
 	}
 }
+
+func TestLateHolderAsksAfterAnotherHoldersClaim(t *testing.T) {
+	claimed := &task{round: round{upload: newModelUpload(t, 1, 2, modelStart), memory: &memory{}, timers: modelTimers}}
+	claimed.upload.isStandby, claimed.upload.waits.claim.claimant = false, 1
+	require.False(t, new(Service).mayRepeat(claimed, destination{}, modelStart))
+	require.True(t, new(Service).mayRepeat(claimed, destination{}, modelStart.Add(modelTimers.forcedRelease)))
+}
