@@ -32,7 +32,7 @@ func (s *Server) buildDeliveryServices(ctx context.Context, set *services) (err 
 	set.receiver = federation.NewReceiver(federation.ReceiverOptions{
 		Domain: domain, Store: s.store, Mailboxes: set.mailboxes, Logger: logger, LookupTXT: s.options.Network.LookupTXT,
 		MaxMessageBytes: s.config.Limits.MessageBytes, Slots: set.slots, Memory: set.memory, Clock: set.expiryClock,
-		NoteRequest: set.queue.NoteRequest, Bounces: set.queue, IsBlocked: set.queue.IsBlocked,
+		NoteRequest: set.queue.NoteRequest, Bounces: set.queue, IsBlocked: set.queue.IsBlocked, WaitForRoom: set.mailboxes.WaitForJournalRoom,
 		FindDeliveries: func(ctx context.Context, queries []api.DeliveryQuery) ([][]api.DeliveryAnswer, error) {
 			return set.drains.FindDeliveries(ctx, queries) // The drains are built later, because they need the queue.
 		},

@@ -71,6 +71,8 @@ type ReceiverOptions struct {
 	NoteRequest func(domain string, epoch api.Epoch)
 	// IsBlocked reports whether the operator refuses the mail of a domain.
 	IsBlocked func(domain string) bool
+	// WaitForRoom is mailbox.Service.WaitForJournalRoom.
+	WaitForRoom func(context.Context)
 }
 
 // Receiver accepts mail on the HTTPS port. It replies only once the mail is durable.
@@ -222,6 +224,9 @@ func (r *Receiver) commitMail(ctx context.Context, class envelope.Class, hasBack
 	case !hasBacklog:
 		err = r.options.Store.UpdateWithin(ctx, r.options.Slots.ReserveCommitDelay(), function)
 	default:
+		if r.options.WaitForRoom != nil {
+			r.options.WaitForRoom(ctx)
+		}
 		if err = r.backlogCommits.Acquire(ctx, 1); err == nil {
 			defer r.backlogCommits.Release(1)
 			err = r.options.Store.Update(ctx, function)

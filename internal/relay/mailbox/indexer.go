@@ -13,10 +13,10 @@ import (
 const (
 	// The journal is indexed when it is full, or when it has grown by less than one part
 	// in growthDivisor during growthInterval. A burst is thus indexed once, soon after
-	// its end. Longer runs cost less per delivery, and a longer journal costs memory,
-	// and time after a restart.
+	// its end, and a steady flow every 85 minutes. Each pass costs two rows for each mailbox with
+	// new slices, however few, and a longer journal costs memory, and time after a restart.
 	growthInterval = 20 * time.Second
-	growthDivisor  = 24
+	growthDivisor  = 256
 	// maxTailLength bounds the cost of reading a tail. A delivery indexes a longer one.
 	maxTailLength = 1024
 	// One transaction of indexing ends at either limit.
@@ -26,17 +26,22 @@ const (
 	readerGracePeriod = 2 * time.Second
 	// startDelay leaves the transactions and processors to the devices that connect after a start or an election.
 	startDelay = 5 * time.Second
+	// maxRoomWait bounds WaitForJournalRoom.
+	maxRoomWait = 5 * time.Second
 
 	backgroundOwner store.Owner = "task:mailboxes"
 )
 
 var (
-	journalRowCount = counter.New("mailbox_journal_rows", "Batches of slices that were stored as one row.")
-	runCount        = counter.New("mailbox_runs", "Runs that were added to the mailbox index.")
+	journalRowCount  = counter.New("mailbox_journal_rows", "Batches of slices that were stored as one row.")
+	journalWaitCount = counter.New("mailbox_journal_waits", "Batches of a backlog that have waited for room in the journal.")
+	runCount         = counter.New("mailbox_runs", "Runs that were added to the mailbox index.")
 )
 
 // runIndexer keeps the journal within its limits until ctx is done.
 func (s *Service) runIndexer(ctx context.Context) {
+	s.beginPass()
+	defer s.endPass()
 	if s.journal.measure() > 0 {
 		select {
 		case <-time.After(startDelay):
@@ -46,7 +51,9 @@ func (s *Service) runIndexer(ctx context.Context) {
 	for s.waitUntilIndexingIsDue(ctx) {
 		if err := s.IndexJournal(ctx); err != nil {
 			s.logError(ctx, "cannot index the journal", err)
+			s.endPass()
 			_ = s.clock.Sleep(ctx, retryInterval) // The loop condition checks ctx.
+			s.beginPass()
 			continue
 		}
 		select {
@@ -54,6 +61,26 @@ func (s *Service) runIndexer(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		s.journal.dropIndexed()
+		s.endPass()
+		s.beginPass()
+	}
+}
+
+func (s *Service) beginPass() { s.passEnded.Store(new(make(chan struct{}))) }
+
+func (s *Service) endPass() { close(*s.passEnded.Swap(nil)) }
+
+// WaitForJournalRoom waits for the indexer, for at most maxRoomWait, while the journal is nearly full. A sender
+// with a backlog would otherwise overflow it, and each further slice would cost two rows and slow the indexer down.
+func (s *Service) WaitForJournalRoom(ctx context.Context) {
+	// The last eighth is for the batches that have passed, and for the senders who do not wait.
+	if ended := s.passEnded.Load(); ended != nil && s.journal.measure() > s.maxJournalBytes/8*7 {
+		journalWaitCount.Add(1)
+		select {
+		case <-*ended:
+		case <-time.After(maxRoomWait):
+		case <-ctx.Done():
+		}
 	}
 }
 

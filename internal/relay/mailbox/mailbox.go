@@ -154,6 +154,8 @@ type Service struct {
 	idFilters   *idFilterCache
 	watchers    watcherSet
 	damage      damageLog
+	// passEnded is closed once the indexer has made room in the journal. It is nil while the indexer cannot.
+	passEnded atomic.Pointer[chan struct{}]
 	// isQuarantineUnused is set from a Load that finds no quarantined message until the first
 	// QuarantineMessage. It spares each SELECT a scan.
 	isQuarantineUnused atomic.Bool
