@@ -16,9 +16,9 @@ const (
 	// outcomes stays for maxUpdateAge, so that a short outage in a surge writes no rows.
 	maxWindowAge, maxUpdateAge = 30 * time.Second, 3 * time.Minute
 	// An entry is replaced by a copy of its pending sections once that takes a part of
-	// 1/shrinkFactor of its memory, and saves at least minSavedBytes.
-	shrinkFactor, minSavedBytes = 4, 4 << 10
-	itemOverheadBytes           = 128
+	// 1/shrinkFactor of its memory, or of 1/laggingShrinkFactor if it lags, and saves at least minSavedBytes.
+	shrinkFactor, laggingShrinkFactor, minSavedBytes = 4, 2, 4 << 10
+	itemOverheadBytes                                = 128
 )
 
 // window is the entries of one kind of stream that are in tableLog, oldest first. Its methods
@@ -190,7 +190,11 @@ func (w *window) shrinkItem(item *logItem) {
 		return
 	}
 	byteCount := item.pendingBytes + int64(len(old.Envelope.Data)) + entryOverheadBytes + itemOverheadBytes
-	if item.memoryBytes < max(shrinkFactor*byteCount, byteCount+minSavedBytes) {
+	factor := int64(shrinkFactor)
+	if item.isLagging {
+		factor = laggingShrinkFactor
+	}
+	if item.memoryBytes < max(factor*byteCount, byteCount+minSavedBytes) {
 		return
 	}
 	buffer := make([]byte, 0, item.pendingBytes-int64(item.pendingCount*sectionOverheadBytes))
