@@ -44,6 +44,9 @@
 //     relays, and is not overdue. If a holder reaches no record relay, its replacement is a
 //     standby too. With a lease, so is every further relay that holds a version of the burst and
 //     answers, which then discards the older one.
+//   - A device reads records through a further relay only if being cut off could change the holders. Between
+//     its checks, a running device lists no uploads once all are delivered, and asks only about the domains
+//     of the deliveries in doubt.
 //   - If an update to a former address is absent at the current one, the device asks the former
 //     relay for its forward ID (package drain), and repeats nothing while that forward is delayed.
 //     It does not ask if the contact has ever hidden their list, or the user hides from that relay.

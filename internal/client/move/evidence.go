@@ -27,13 +27,22 @@ func (p *reconciliation) gatherAnswers(ctx context.Context) {
 	} else {
 		p.askRelays(ctx, selectMailboxes(p.evidence.HasUpload))
 		if !p.isSettled() || p.evidence.HasOnlyStockRelays(p.account) {
-			p.askRelays(ctx, mailboxes)
+			p.askPossibleHolders(ctx)
 			p.askRetiredHolders(ctx)
 		}
 	}
 	if slices.ContainsFunc(p.answers, func(answer announce.Answer) bool { return answer.Err == nil || answer.IsUnsupported() }) {
 		p.evidence.UseSummary(p.account, p.contactIndex)
 	}
+}
+
+// askPossibleHolders is askRelays for all mailboxes, other than drains that are known to have no upload.
+func (p *reconciliation) askPossibleHolders(ctx context.Context) {
+	mailboxes := p.account.ListMailboxes()
+	if !p.IsForced && p.evidence.AreDrainsEmpty(p.account, p.answers, p.GetTimers(), p.getTime()) {
+		mailboxes = slices.DeleteFunc(mailboxes, func(mailbox announce.Mailbox) bool { return mailbox.Draining })
+	}
+	p.askRelays(ctx, mailboxes)
 }
 
 // askRetiredHolders reads the deliveries of holders whose drains ended while the device was off.
@@ -64,6 +73,11 @@ func (p *reconciliation) gatherEvidence(ctx context.Context) error {
 	if !p.HasFetched && p.evidence.IsConfirmed && p.assessment.HasNewRecipients() {
 		return ErrNeedsFetch
 	}
+	if !p.IsForced && p.evidence.NeedsOnlyQueries(p.assessment, p.getTime()) {
+		if err := p.queryDeliveries(ctx, false, false); err != nil || p.assessment.IsComplete() {
+			return err
+		}
+	}
 	if p.gatherAnswers(ctx); !p.hasSaved && !p.evidence.IsListed(p.answers) && len(p.evidence.Delivered) == 0 {
 		// This device's clock decides the hold.
 		if err := p.Records.CorrectClock(ctx, p.account); err != nil {
@@ -83,7 +97,7 @@ func (p *reconciliation) gatherEvidence(ctx context.Context) error {
 		if !p.HasFetched {
 			return ErrNeedsFetch
 		}
-		p.askRelays(ctx, p.account.ListMailboxes())
+		p.askPossibleHolders(ctx)
 		p.applyHold()
 		p.identifySiblingAddresses(ctx)
 	}

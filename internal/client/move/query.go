@@ -37,19 +37,21 @@ func (p *reconciliation) loadRelayStates(tx *store.Tx) (err error) {
 	return tx.LoadDomains(p.input.Domains, p.watchedDomains...)
 }
 
-// queryDeliveries makes the queries that are due. It first reads the states of the domains, unless all
-// are polled and nothing depends on them, because an outdated lineage would cause a query for each
-// delivery. With checksUploads it also asks about the contacts that are about to be uploaded.
+// queryDeliveries makes the queries that are due. It first reads the states of the domains that they depend on, and of those that
+// are not polled yet, because an outdated lineage would cause a query for each delivery. With needsDomains it
+// reads all. With checksUploads it also asks about the contacts that are about to be uploaded.
 func (p *reconciliation) queryDeliveries(ctx context.Context, checksUploads, needsDomains bool) error {
 	if p.evidence.HasOnlyStockRelays(p.account) {
 		return nil
 	}
-	isNew := func(domain string) bool {
-		_, isWatched := slices.BinarySearch(p.watchedDomains, domain)
-		return !isWatched
+	listDomains := func() []string {
+		if needsDomains {
+			return slices.Clone(p.assessment.Domains)
+		}
+		return p.assessment.ListQueryDomains(p.account.State, p.watchedDomains)
 	}
 	var surveyed []string
-	if domains := p.assessment.Domains; len(domains) > 0 && (needsDomains || p.assessment.NeedsQueries() || slices.ContainsFunc(domains, isNew)) {
+	if domains := listDomains(); len(domains) > 0 {
 		surveyed = domains
 		if err := p.askQuestions(ctx, domains, nil); err != nil {
 			return err
@@ -61,7 +63,7 @@ func (p *reconciliation) queryDeliveries(ctx context.Context, checksUploads, nee
 		if checksUploads = false; len(questions) == 0 {
 			break
 		}
-		domains := slices.DeleteFunc(slices.Clone(p.assessment.Domains), func(domain string) bool {
+		domains := slices.DeleteFunc(listDomains(), func(domain string) bool {
 			_, isSurveyed := slices.BinarySearch(surveyed, domain)
 			return isSurveyed
 		})
