@@ -52,5 +52,16 @@ a mailbox that has deleted it stores a repeat with a new ID. Such mail counts as
 A stock relay reports nothing, so a ban there cannot be told from plain use. Its removal forwards everything, as on `013c8072`. So does the end of a drain that a
 closing date cuts short, and minimizing the relay.
 
-The catch-up of an old address that is added again [still trusts](../README.md#known-issues) a target that answers. The app searches once, at its first login, and
-no evidence exists by then.
+The catch-up of an old address that is added again had the same gap. The app searches only once, when no evidence exists yet. So the relay omits only what a target reports as stored or fetched,
+and 8 days later moves whatever is not fetched to the end of the mailbox, where the app takes it for new mail.
+
+## Repeats that remain
+
+In each case a repeat and a loss look the same when the relay must decide, and waiting 8 days would delay mail in plain use or after an ordinary fault.
+
+| Repeat | The other case |
+|---|---|
+| The last day of a replaced target | The app stops fetching before its list arrives, so that mail is often unfetched. |
+| The catch-up of a user with several devices | A fetch by one device says nothing about another, which may have missed the move. |
+| A connection that breaks after a restore | It is the first contact of a new device, which would skip all stored mail. |
+| A relay that has died in the week of a fetch | Without read receipts, no evidence of that fetch is left anywhere. |

@@ -137,7 +137,7 @@ func (s *Service) startPeriod(tx *store.Tx, current *state) {
 // setForwarding leaves the backlog to the caller.
 func (s *Service) setForwarding(tx *store.Tx, current *state, forwardTo []address.Address) error {
 	if !current.isActive() {
-		current.forwardedUID = 0
+		current.forwardedUID, current.fetchCheckState = 0, fetchCheckState{}
 		s.startPeriod(tx, current)
 		if err := s.options.Mailboxes.SetDraining(tx, current.owner, true); err != nil {
 			return err
@@ -161,7 +161,6 @@ func (s *Service) stopForwarding(tx *store.Tx, current *state) error {
 		return nil
 	}
 	current.startedAt, current.endsAt, current.targets, current.isOverride = time.Time{}, time.Time{}, nil, false
-	current.fetchCheckState = fetchCheckState{}
 	return s.options.Mailboxes.SetDraining(tx, current.owner, false)
 }
 
@@ -238,6 +237,7 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 	prefetched, _ := stored.(prefetchedMail)
 	return s.modifyState(tx, address.Address(reference), func(current *state) error {
 		if !current.isActive() {
+			s.requestFetchCheck(tx, current)
 			return nil
 		}
 		s.replaySkippedMail(tx, current, nil)
@@ -271,6 +271,7 @@ func (s *Service) handleTimer(tx *store.Tx, reference []byte) error {
 }
 
 func (s *Service) retireAddress(tx *store.Tx, current *state) error {
+	current.fetchCheckState = fetchCheckState{}
 	return errors.Join(s.stopForwarding(tx, current), s.options.Accounts.Retire(tx, current.owner), s.putCopy(tx, current, phaseRetired))
 }
 

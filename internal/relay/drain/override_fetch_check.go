@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -27,7 +28,7 @@ const (
 	maxKnownTargets = 2 * api.MaxAddresses
 )
 
-// fetchCheckState is what an override knows about the app's fetches from its targets.
+// fetchCheckState is what an override knows about the app's fetches from its targets. It lasts until the next drain or the retirement.
 type fetchCheckState struct {
 	// idSalt, unless empty, derives the delivery IDs of the chat from firstIdentifiedUID on. Earlier chat may have
 	// reached the target directly, and a mailbox that has deleted it would store a repeat with a new ID.
@@ -91,9 +92,9 @@ func (s *Service) isFetchCheckDue(current *state) bool {
 	return !current.getFetchDeadline().IsZero() && (!now.Before(current.fetchCheckAt) || !now.Before(s.getEnd(current)))
 }
 
-// requestFetchCheck reports whether a check is due, and then passes it to runRelianceChecks.
+// requestFetchCheck reports whether a check of skipped or of omitted mail is due, and then passes it to runRelianceChecks.
 func (s *Service) requestFetchCheck(tx *store.Tx, current *state) bool {
-	if !s.isFetchCheckDue(current) {
+	if !s.isFetchCheckDue(current) && !s.isOmissionCheckDue(current) {
 		return false
 	}
 	s.scheduleRetry(tx, current)
@@ -137,24 +138,35 @@ type skippedMessage struct {
 }
 
 // listSkippedMail returns the chat that a target lacks, and that the app is not known to have.
-func (s *Service) listSkippedMail(reader store.Reader, current *state) (skipped []skippedMessage, _ error) {
+func (s *Service) listSkippedMail(reader store.Reader, current *state) ([]skippedMessage, error) {
 	var lastUID uint32
 	for _, entry := range current.targets {
 		lastUID = max(lastUID, entry.skippedUID)
 	}
-	err := s.options.Mailboxes.Scan(reader, current.owner, max(current.deliveredUID, current.fetchedUID)+1, func(message mailbox.Message) (bool, error) {
-		if message.UID <= lastUID && message.IsUnfetchedChat() && (message.IsImported() || message.IsForwardable()) {
-			skipped = append(skipped, skippedMessage{uid: message.UID, id: current.selectDeliveryID(message.UID, message.DeliveryID)})
+	return s.listUnfetchedChat(reader, current.owner, &current.fetchCheckState, uidRange{max(current.deliveredUID, current.fetchedUID) + 1, lastUID})
+}
+
+func (s *Service) listUnfetchedChat(reader store.Reader, owner address.Address, check *fetchCheckState, uids uidRange) (skipped []skippedMessage, _ error) {
+	err := s.options.Mailboxes.Scan(reader, owner, uids.first, func(message mailbox.Message) (bool, error) {
+		if message.UID <= uids.last && message.IsUnfetchedChat() && (message.IsImported() || message.IsForwardable()) {
+			skipped = append(skipped, skippedMessage{uid: message.UID, id: check.selectDeliveryID(message.UID, message.DeliveryID)})
 		}
-		return message.UID < lastUID, nil
+		return message.UID < uids.last, nil
 	})
 	return skipped, err
 }
 
+// advanceFetchedUID takes the result of queryFetches.
+func (f *fetchCheckState) advanceFetchedUID(skipped []skippedMessage) {
+	for index := 0; index < len(skipped) && skipped[index].status == statusFetched; index++ {
+		f.fetchedUID = max(f.fetchedUID, skipped[index].uid)
+	}
+}
+
 // queryFetches sets the status of each of skipped. The app fetches a mailbox in order, so an unknown
 // status is that of the next message, if both have gone to the same targets.
-func (s *Service) queryFetches(ctx context.Context, current *state, skipped []skippedMessage) {
-	holders := current.knownTargets
+func (s *Service) queryFetches(ctx context.Context, check *fetchCheckState, skipped []skippedMessage) {
+	holders := check.knownTargets
 	for page := range slices.Chunk(skipped, api.MaxDeliveryIDs) {
 		var ids []api.DeliveryID
 		var asked []*skippedMessage
@@ -170,13 +182,13 @@ func (s *Service) queryFetches(ctx context.Context, current *state, skipped []sk
 		}
 	}
 	for index := len(skipped) - 2; index >= 0; index-- {
-		if skipped[index].status == statusUnknown && skipped[index+1].uid <= current.firstSkippedUID {
+		if skipped[index].status == statusUnknown && skipped[index+1].uid <= cmp.Or(check.firstSkippedUID, math.MaxUint32) {
 			skipped[index].status = skipped[index+1].status
 		}
 	}
 }
 
-// checkFetches runs the check of owner, if that is due.
+// checkFetches runs the checks of owner that are due.
 func (s *Service) checkFetches(ctx context.Context, owner address.Address) error {
 	var asked *state
 	var skipped []skippedMessage
@@ -186,10 +198,12 @@ func (s *Service) checkFetches(ctx context.Context, owner address.Address) error
 		}
 		return err
 	})
-	if err != nil || !s.isFetchCheckDue(asked) {
+	if err == nil && s.isOmissionCheckDue(asked) {
+		return s.checkOmittedMail(ctx, asked) // The retry requests the other.
+	} else if err != nil || !s.isFetchCheckDue(asked) {
 		return err
 	}
-	s.queryFetches(ctx, asked, skipped)
+	s.queryFetches(ctx, &asked.fetchCheckState, skipped)
 	return s.options.Store.Update(ctx, func(tx *store.Tx) error {
 		return s.modifyState(tx, owner, func(current *state) error {
 			if current.generation == asked.generation && s.isFetchCheckDue(current) {
@@ -204,9 +218,7 @@ func (s *Service) checkFetches(ctx context.Context, owner address.Address) error
 // earlier target stays, only statusStored counts against it.
 func (s *Service) applyFetchCheck(tx *store.Tx, current *state, skipped []skippedMessage) {
 	now := s.options.Clock.Now()
-	for index := 0; index < len(skipped) && skipped[index].status == statusFetched; index++ {
-		current.fetchedUID = max(current.fetchedUID, skipped[index].uid)
-	}
+	current.advanceFetchedUID(skipped)
 	current.fetchCheckAt = time.Time{}
 	for index := range current.targets {
 		entry := &current.targets[index]
@@ -234,17 +246,37 @@ func (s *Service) applyFetchCheck(tx *store.Tx, current *state, skipped []skippe
 	}
 }
 
-func (s *state) encodeFetchCheck(row *store.Encoder) {
-	row.PutString(s.idSalt).PutUint(uint64(s.firstIdentifiedUID)).PutUint(uint64(s.firstSkippedUID)).PutUint(uint64(s.fetchedUID)).PutTime(s.fetchCheckAt)
-	encodeAddresses(row, s.knownTargets)
+func (f *fetchCheckState) encodeFields(row *store.Encoder) {
+	row.PutString(f.idSalt).PutUint(uint64(f.firstIdentifiedUID)).PutUint(uint64(f.firstSkippedUID)).PutUint(uint64(f.fetchedUID)).PutTime(f.fetchCheckAt)
+	encodeAddresses(row, f.knownTargets)
+}
+
+func decodeFetchCheckState(row *store.Decoder) fetchCheckState {
+	return fetchCheckState{
+		idSalt: row.ReadString(), firstIdentifiedUID: uint32(row.ReadUint()), firstSkippedUID: uint32(row.ReadUint()), fetchedUID: uint32(row.ReadUint()),
+		fetchCheckAt: row.ReadTime(), knownTargets: decodeAddresses(row),
+	}
+}
+
+// encodeFetchChecks takes one byte for an address that has had no override.
+func (s *state) encodeFetchChecks(row *store.Encoder) {
+	hasChecks := s.idSalt != "" || s.omitted.lastUID > 0
+	if row.PutBool(hasChecks); !hasChecks {
+		return
+	}
+	s.encodeFields(row)
+	s.omitted.encodeFields(row)
+	row.PutUint(uint64(s.omitted.lastUID))
 	for _, entry := range s.targets {
 		row.PutUint(uint64(entry.skippedUID)).PutTime(entry.fetchDeadline)
 	}
 }
 
-func (s *state) decodeFetchCheck(row *store.Decoder) {
-	s.idSalt, s.firstIdentifiedUID, s.firstSkippedUID = row.ReadString(), uint32(row.ReadUint()), uint32(row.ReadUint())
-	s.fetchedUID, s.fetchCheckAt, s.knownTargets = uint32(row.ReadUint()), row.ReadTime(), decodeAddresses(row)
+func (s *state) decodeFetchChecks(row *store.Decoder) {
+	if !row.ReadBool() {
+		return
+	}
+	s.fetchCheckState, s.omitted = decodeFetchCheckState(row), omittedMail{decodeFetchCheckState(row), uint32(row.ReadUint())}
 	for index := range s.targets {
 		s.targets[index].skippedUID, s.targets[index].fetchDeadline = uint32(row.ReadUint()), row.ReadTime()
 	}

@@ -3,14 +3,16 @@ package drain_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
-	"example.org/vostok/internal/knownissue"
 	"example.org/vostok/internal/relay/account"
+	"example.org/vostok/internal/relay/mailbox"
+	"example.org/vostok/internal/relay/store"
 )
 
 const thirdTarget address.Address = "mover@third.test"
@@ -149,13 +151,56 @@ func TestDrainEndsOnlyAfterItsLastFetchCheck(t *testing.T) {
 	}
 }
 
-// The app asks for its catch-up at once, and a target reports a fetch only in the next week.
-func TestKnownIssueReturnToTheOldAddressMissesMailAtABlockedTarget(t *testing.T) {
+// requireStoredChat checks the text of each message by its UID.
+func (d *scriptedDrain) requireStoredChat(expected map[uint32]string) {
+	d.t.Helper()
+	synctest.Wait()
+	texts := map[uint32]string{}
+	d.View(func(reader store.Reader) error {
+		return d.Mailboxes.Scan(reader, drainedAddress, 0, func(message mailbox.Message) (bool, error) {
+			stored, err := d.Mailboxes.ReadEnvelope(reader, message)
+			texts[message.UID] = string(stored.DeduplicationKey)
+			return true, err
+		})
+	})
+	require.Equal(d.t, expected, texts)
+}
+
+func TestMailThatACatchUpOmitsReturnsUnlessItIsFetched(t *testing.T) {
+	for name, lists := range map[string][][]address.Address{
+		"without a list": nil, "after a list": {{firstTarget, drainedAddress}}, "before another move": {{drainedAddress}, {secondTarget}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScriptedDrain(t, func(d *scriptedDrain) {
+				d.forwardFetchedAndUnfetchedChat()
+				if len(lists) > 0 {
+					d.followList(lists[0]...)
+				}
+				d.requireDeliveredUID(2)
+				if len(lists) > 1 {
+					d.followList(lists[1]...)
+				}
+				time.Sleep(7 * day)
+				d.requireDeliveredUID(2)
+				d.requireForwards(nil)
+				d.requireStoredChat(map[uint32]string{1: "fetched", 2: "unfetched"})
+				time.Sleep(day)
+				d.requireStoredChat(map[uint32]string{1: "fetched", 3: "unfetched"})
+				if len(lists) != 1 {
+					d.requireForwards(nil, "unfetched")
+				}
+				time.Sleep(9 * day)
+				d.requireStoredChat(map[uint32]string{1: "fetched", 3: "unfetched"})
+			})
+		})
+	}
+}
+
+func TestCatchUpOmitsNothingThatATargetWithoutReportsHas(t *testing.T) {
 	runScriptedDrain(t, func(d *scriptedDrain) {
+		d.runLocked(func() { d.stockDomain = firstTarget.Domain() })
 		d.forwardFetchedAndUnfetchedChat()
 		d.followList(firstTarget, drainedAddress)
-		uid, err := d.drains.FindDeliveredUID(t.Context(), drainedAddress)
-		require.NoError(t, err)
-		knownissue.ExpectFailure(t, uid < 2, "the catch-up omits mail that the app could not fetch from the target")
+		d.requireDeliveredUID(0)
 	})
 }

@@ -148,13 +148,13 @@ func (s *Service) queryMailbox(ctx context.Context, recipient address.Address, i
 
 // FindDeliveredUID returns the UID through which the mail of owner has reached another of the user's addresses, or 0.
 // It is 0 for a user with several devices, since one that was offline may not know that address. It is also 0 unless
-// each target answers now and has the mailbox, since the user may have returned because it has failed.
+// each target answers now and has the mailbox, since the user may have returned because it has failed. The caller omits that mail; see omittedMail.
 func (s *Service) FindDeliveredUID(ctx context.Context, owner address.Address) (uid uint32, _ error) {
 	var holders []address.Address
 	var hasOwnMail bool
-	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) error {
-		current, err := s.loadState(reader, owner)
-		if err == nil {
+	var current *state
+	err := s.options.Store.ViewLocal(ctx, func(reader store.Reader) (err error) {
+		if current, err = s.loadState(reader, owner); err == nil {
 			uid, holders, err = s.computeDeliveredUID(reader, current)
 		}
 		if err == nil && uid > 0 {
@@ -169,7 +169,7 @@ func (s *Service) FindDeliveredUID(ctx context.Context, owner address.Address) (
 	if err != nil || uid == 0 || hasOwnMail || slices.ContainsFunc(holders, isDoubtful) {
 		return 0, err
 	}
-	return uid, nil
+	return s.limitOmission(ctx, current, uid)
 }
 
 // hasOwnMail reports whether the mailbox has mail from its user. Delta Chat sends that only for other devices.

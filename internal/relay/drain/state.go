@@ -65,6 +65,7 @@ type state struct {
 	// reliesUntil is the time until which the reliedAddresses of the targets are checked.
 	reliesUntil time.Time
 	fetchCheckState
+	omitted omittedMail
 	// stripsIDs is api.DrainRequest.StripsIDs.
 	stripsIDs bool
 	// revision orders the changes within one version. It is the wall clock's time of the last, in
@@ -316,9 +317,7 @@ func decodeState(owner address.Address, value []byte) (*state, error) {
 			entry.reliedAddresses, entry.recentHolder = decodeAddresses(row), address.Address(row.ReadString())
 			entry.recentUIDs = uidRange{uint32(row.ReadUint()), uint32(row.ReadUint())}
 		}
-		if result.isOverride {
-			result.decodeFetchCheck(row)
-		}
+		result.decodeFetchChecks(row)
 	}
 	return result, row.Finish()
 }
@@ -376,9 +375,7 @@ func writeState(tx *store.Tx, current *state) error {
 		encodeAddresses(row, entry.reliedAddresses)
 		row.PutString(entry.recentHolder.String()).PutUint(uint64(entry.recentUIDs.first)).PutUint(uint64(entry.recentUIDs.last))
 	}
-	if current.isOverride {
-		current.encodeFetchCheck(row)
-	}
+	current.encodeFetchChecks(row)
 	tx.Set(buildKey(current.owner), row.Bytes())
 	return err
 }

@@ -101,6 +101,28 @@ func (s *Service) retryQuarantined(ctx context.Context, message Message) error {
 	return err
 }
 
+// MoveToEnd gives those of uids that exist new UIDs, so that a client which has skipped them fetches them.
+func (s *Service) MoveToEnd(tx *store.Tx, owner address.Address, uids []uint32) error {
+	current, err := s.openMailbox(tx, owner)
+	if err != nil || len(uids) == 0 || math.MaxUint32-current.nextUID < uint32(len(uids)) {
+		return err
+	}
+	if err := s.writeTail(tx, current); err != nil {
+		return err
+	}
+	var moved []Message
+	err = editMessages(tx, current, uids, func(stored *Message) (isKept bool, _ error) {
+		current.addTotals(stored, -1)
+		moved = append(moved, *stored)
+		return false, nil
+	})
+	err = errors.Join(err, s.saveAndNotify(tx, current))
+	for index := 0; index < len(moved) && err == nil; index++ {
+		err = s.releaseQuarantined(tx, moved[index])
+	}
+	return err
+}
+
 // releaseQuarantined appends message to its mailbox, whatever the quota.
 func (s *Service) releaseQuarantined(tx *store.Tx, message Message) error {
 	owner, formerUID := message.owner, message.UID
