@@ -187,3 +187,42 @@ func TestConcurrentQueriesFindEachConfirmedDelivery(t *testing.T) {
 	}
 	require.NoError(t, workers.Wait())
 }
+
+// Each third mailbox has its slice in a run, in the journal, and in the fetched index.
+func TestRequestForManyMailboxesSharesItsIterators(t *testing.T) {
+	const mailboxCount = 1200
+	f := mailboxtest.New(t, mailbox.Limits{})
+	queries := make([]api.DeliveryQuery, mailboxCount)
+	var messages [2][]envelope.Envelope
+	f.Update(func(tx *store.Tx) (err error) {
+		for index := range queries {
+			owner := address.Address(fmt.Sprintf("user%d@%s", mailboxCount-index, mailboxtest.Domain))
+			queries[index] = api.DeliveryQuery{Address: owner, IDs: newIDs(1+index, -1-index)}
+			if err = errors.Join(err, f.Accounts.Create(tx, owner, mailboxtest.Password)); index%3 == 2 {
+				err = errors.Join(err, f.Mailboxes.AddFetchedIDs(tx, owner, []api.FetchedWeek{{Age: 1, IDs: newIDs(1 + index)}}))
+				continue
+			}
+			message := newSlices(owner)
+			message.DeliveryIDs = newIDs(1 + index)
+			messages[index%3] = append(messages[index%3], message)
+		}
+		return err
+	})
+	for index, batch := range messages {
+		f.Update(func(tx *store.Tx) error {
+			_, err := f.Mailboxes.DeliverBatch(tx, batch)
+			return err
+		})
+		if index == 0 {
+			require.NoError(t, f.Mailboxes.IndexJournal(t.Context()))
+		}
+	}
+	before := counter.GetAll()["pebble_scans"]
+	answers, err := f.Mailboxes.FindDeliveries(t.Context(), queries)
+	require.NoError(t, err)
+	require.Less(t, counter.GetAll()["pebble_scans"]-before, uint64(mailboxCount/10))
+	for index, list := range answers {
+		expected := []api.DeliveryStatus{stored, stored, fetched}[index%3]
+		require.Equal(t, []api.DeliveryStatus{expected, absent}, []api.DeliveryStatus{list[0].Status, list[1].Status}, queries[index].Address)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"example.org/vostok/internal/address"
 	"example.org/vostok/internal/api"
@@ -15,6 +16,9 @@ import (
 
 // recentWeekCount is the part of the fetched index that a query reads first. Only a sender who was away for longer needs the rest.
 const recentWeekCount = 26
+
+// A request for minSortedLookups mailboxes reads them in the order of their rows. Fewer are too far apart to gain from that.
+const minSortedLookups = 1024
 
 var mailboxLookupCount = counter.New("mailbox_lookups", "Mailboxes that delivery queries have read, because the filter of IDs did not answer.")
 
@@ -46,7 +50,17 @@ func (s *Service) FindDeliveries(ctx context.Context, queries []api.DeliveryQuer
 		if position, err = store.ReadPosition(reader); err != nil {
 			return err
 		}
-		doneCount, err := s.runLookups(ctx, len(ordered), func(index int) error { return errors.Join(s.runLookup(reader, ordered[index], filter), ctx.Err()) })
+		var doneCount int
+		runLookups := func(reader store.Reader) (err error) {
+			doneCount, err = s.runLookups(ctx, len(ordered), func(index int) error { return errors.Join(s.runLookup(reader, ordered[index], filter), ctx.Err()) })
+			return err
+		}
+		if len(ordered) < minSortedLookups {
+			err = runLookups(reader)
+		} else {
+			slices.SortFunc(ordered, compareLookups)
+			err = store.ReadSequentially(reader, runLookups)
+		}
 		s.idFilters.countLookups(doneCount)
 		mailboxLookupCount.Add(doneCount)
 		for _, deferred := range ordered[doneCount:] {
@@ -101,6 +115,11 @@ type lookup struct {
 	statuses map[api.DeliveryID]api.DeliveryStatus
 	// waitCause is set if the mailbox takes no mail.
 	waitCause api.DeliveryCause
+}
+
+// compareLookups orders lookups like the rows of their mailboxes.
+func compareLookups(first, second *lookup) int {
+	return cmp.Or(cmp.Compare(len(first.owner), len(second.owner)), cmp.Compare(first.owner, second.owner))
 }
 
 // canFetch reports whether the mail of holder can still reach its owner, as that of a retired account can.
