@@ -265,6 +265,7 @@ func TestWitnessesSealASnapshotFromAfterAnUndoneMinimization(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(filepath.Join(original.Directory, "minimized")))
 	r.Restart(0)
+	r.waitForNextGeneration() // Otherwise the next wait could end at this run's generation.
 	r.Stop(0)
 	snapshot.Directory = t.TempDir()
 	require.NoError(t, os.RemoveAll(filepath.Join(original.Directory, "admin")))
