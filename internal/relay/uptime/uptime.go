@@ -25,6 +25,8 @@ const (
 	// that it gave before a crash.
 	MaxCountedOutage = 15 * time.Minute
 	saveInterval     = 5 * time.Minute
+	// stopTimeout bounds the real time by which a save that cannot start delays the end of Run.
+	stopTimeout = 2 * time.Second
 )
 
 // Reading is the stored state of the clock.
@@ -112,18 +114,28 @@ func Resume(wall *clock.Clock, last Reading) *clock.Clock {
 	return wall.NewSteady(last.Time.Add(outage))
 }
 
-// Run saves the readings of expiry, a result of Resume, until ctx is done. It then returns nil.
+// Run saves the readings of expiry, a result of Resume, until ctx is done. It then finishes a save that is
+// due, which may have more than MaxCountedOutage of running time, and returns nil.
 func Run(ctx context.Context, database *store.Store, wall, expiry *clock.Clock, logger *slog.Logger) error {
+	saveCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		select {
+		case <-time.After(stopTimeout):
+			cancel()
+		case <-saveCtx.Done():
+		}
+	})()
 	for {
-		now := expiry.Now()
-		err := database.Update(ctx, func(tx *store.Tx) error {
+		dueAt := expiry.Now().Add(saveInterval)
+		err := database.Update(saveCtx, func(tx *store.Tx) error {
 			saveReading(tx, Reading{expiry.Now(), time.Now(), wall.Now()})
 			return nil
 		})
 		if err != nil && ctx.Err() == nil {
 			logger.Warn("cannot save the expiry clock", "error", err)
 		}
-		if expiry.WaitUntil(ctx, now.Add(saveInterval), nil) != nil {
+		if expiry.WaitUntil(ctx, dueAt, nil) != nil && (saveCtx.Err() != nil || expiry.Now().Before(dueAt)) {
 			return nil
 		}
 	}

@@ -50,3 +50,33 @@ func TestSavedReadingFollowsElapsedTimeAndIgnoresSteps(t *testing.T) {
 		})
 	})
 }
+
+func TestStopFinishesASaveThatIsDue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := mailboxtest.New(t, mailbox.Limits{})
+		start := f.Clock.Now()
+		ctx, cancel := context.WithCancel(t.Context())
+		stopped, release := make(chan error), make(chan struct{})
+		go func() {
+			stopped <- uptime.Run(ctx, f.Store, f.Clock, uptime.Resume(f.Clock, uptime.Reading{}), slog.New(slog.DiscardHandler))
+		}()
+		time.Sleep(time.Second)
+		go f.Update(func(*store.Tx) error { <-release; return nil }) // The next save waits behind this one.
+		time.Sleep(time.Second)
+		f.Clock.Jump(day)
+		synctest.Wait()
+		cancel()
+		synctest.Wait()
+		close(release)
+		if err := <-stopped; err != nil {
+			t.Fatal(err)
+		}
+		f.View(func(reader store.Reader) error {
+			reading, err := uptime.Load(reader)
+			if elapsed := reading.Time.Sub(start); elapsed < day {
+				t.Errorf("the saved reading has advanced by %v, expected at least 24h", elapsed)
+			}
+			return err
+		})
+	})
+}
