@@ -45,7 +45,7 @@ The changes were minutes late, with a hold of 130 s. A change and a sync still m
 
 | Option | Why |
 |---|---|
-| No verification when a relay replaces the unverified record that it has just written | An estimated 45 CPU-seconds. That relay could then erase the record, which `TestForgeryOfADishonestAuthenticatingRelayDecidesNoAnswer` forbids. |
+| No verification when a relay replaces the unverified record that it has just written | An estimated 45 CPU-seconds. That relay could then erase the record, which `TestForgeryOfADishonestAuthenticatingRelayDecidesNoAnswer` forbids. [Keeping the replaced record](closing-relay-and-records.md) solves that. |
 | A binary record exchange for devices | It needs a negotiation with earlier relays, for about 35 CPU-seconds beyond the faster JSON. |
 | A delay before a running device uploads a contact's new address | The device may stop meanwhile, and the relay already batches its wake-ups. |
 | The sign-up in place of the first `/info` | About 40 CPU-seconds. It would create an account before the device knows whether a sibling has moved. |

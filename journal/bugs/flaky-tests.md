@@ -34,3 +34,10 @@ its own on a loaded machine. CI now runs the tests with large files one at a tim
 which had to cover the proof of its identity and an Argon2 login. That is by design: once an hour the relay gets the whole timeout. The test now advances the clock to that sync,
 and again requires the drain after one. The trace also showed two bugs. Even the hourly sync gave the proof only 3 seconds to connect, so a slower former relay was never fetched
 (`TestSlowFormerRelayGetsTheWholeTimeoutForItsProofOncePerInterval`). And the Argon2 login that follows the proof of a returned relay had 3 seconds; it now has 15.
+
+`TestAddressRetiresAfterThirtyDaysAndKeepsUnfetchedMail` failed in 13 of 400 parallel runs on 3 cores. The test lets 29 days pass and stops the relay. The save of the expiry clock
+was still waiting for a shared commit, the stop cancelled it, and the relay resumed without those days. A stop now finishes a save that is due, for up to 2 seconds.
+`TestStopFinishesASaveThatIsDue` shows it, and 400 further runs passed.
+
+`TestWitnessesSealASnapshotFromAfterAnUndoneMinimization` failed in 5 of 90 runs on 2 cores. It did not wait for the generation of one restart, so its wait for the minimal relay's
+generation could end at that one. It now waits for both, and 180 runs passed.
