@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"example.org/vostok/internal/clock"
 	"example.org/vostok/internal/network"
@@ -135,7 +136,7 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		"retention": set.mailboxes.Run,
 		"queue":     set.queue.Run,
 		"notices":   func(ctx context.Context) error { return set.receiver.RunNotices(ctx, set.peers) },
-		"holder":    set.holder.Run,
+		"holder":    s.delayAfterElection(set.holder.Run),
 		"records":   set.records.Run,
 		"partners":  set.partners.Run,
 		"shutdown":  set.shutdown.Run,
@@ -158,6 +159,20 @@ func (s *Server) startServices(ctx context.Context, attach func(network.Service)
 		set.startGoroutine(ctx, s.options.Logger, service.String(), func() error { return server.Serve(socket) })
 	}
 	return set, nil
+}
+
+// reconnectionTime is how long the devices of a large relay take to connect to a new leader.
+const reconnectionTime = 3 * time.Second
+
+// delayAfterElection makes run wait for reconnectionTime on a three-node relay. Handshakes yield to all
+// background work, so a backlog of that would keep the devices and their chat out.
+func (s *Server) delayAfterElection(run func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		if s.node.Load() != nil {
+			_ = s.options.Clock.Sleep(ctx, reconnectionTime) // run checks ctx.
+		}
+		return run(ctx)
+	}
 }
 
 func (s *Server) buildServices(ctx context.Context) (*services, error) {

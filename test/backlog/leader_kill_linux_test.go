@@ -23,6 +23,7 @@ import (
 	"example.org/vostok/internal/client/fetch"
 	"example.org/vostok/internal/client/profile"
 	"example.org/vostok/internal/sim/localnet"
+	"example.org/vostok/internal/timing"
 	"example.org/vostok/relay"
 )
 
@@ -31,13 +32,15 @@ import (
 const (
 	killRelayCount, largeAccountCount = 24, 170_000
 	// Before the first kill, the large relay holds heldUploadCount uploads, and has received inboundUploadCount.
-	heldUploadCount, inboundUploadCount = 5000, 4000
+	heldUploadCount, inboundUploadCount = 1000, 4000
+	// dueUploadCount uploads become due during each election.
+	dueUploadCount = 3000
 	// The rates are per second, in each direction.
 	releaseRate, chatRate = 40, 10
 	// idleDeviceCount connections only log in again. The chat is between chatPairCount pairs of real clients.
 	idleDeviceCount, chatPairCount = 2000, 30
 
-	lagDuration, downDuration, returnDuration = 8 * time.Second, 20 * time.Second, 10 * time.Second
+	lagDuration, downDuration, returnDuration = 12 * time.Second, 12 * time.Second, 3 * time.Second
 	chatTarget                                = 2 * time.Second
 )
 
@@ -69,7 +72,8 @@ func BenchmarkLeaderKill(b *testing.B) {
 		workers.Go(func() { r.followMailbox(ctx, buildLogin(0, index)) })
 	}
 	pairs := r.startChatPairs(ctx, &workers)
-	r.fillRelay(ctx)
+	r.sendUploads(ctx, heldUploadCount, 0, time.Now().Add(time.Hour))
+	r.sendUploads(ctx, inboundUploadCount, 1, time.Now())
 	for relayIndex := range 2 {
 		workers.Go(func() {
 			r.offerAtRate(ctx, releaseRate, func(ctx context.Context, _ int) int {
@@ -84,7 +88,9 @@ func BenchmarkLeaderKill(b *testing.B) {
 	nodes, lagging, killCount := r.processes.ListNodes(domains[0]), r.processes.ListNodes(domains[killRelayCount-1])[0], 0
 	for ; b.Loop(); killCount++ {
 		require.NoError(b, lagging.Signal(syscall.SIGSTOP))
-		time.Sleep(lagDuration)
+		killAt := time.Now().Add(lagDuration + timing.RoundAlignment).Truncate(timing.RoundAlignment).Add(-time.Second / 2)
+		r.sendUploads(ctx, dueUploadCount, 0, killAt.Add(time.Second/4))
+		time.Sleep(time.Until(killAt))
 		require.NoError(b, lagging.Signal(syscall.SIGCONT))
 		directory := os.Getenv("PROFILE_DIR")
 		if directory != "" {
@@ -140,14 +146,11 @@ func (r *leaderKillRun) sendUpload(ctx context.Context, relayIndex int, hold tim
 	return err
 }
 
-func (r *leaderKillRun) fillRelay(ctx context.Context) {
+func (r *leaderKillRun) sendUploads(ctx context.Context, count, relayIndex int, dueAt time.Time) {
 	var uploaders errgroup.Group
 	uploaders.SetLimit(uploaderCount / 2)
-	for range heldUploadCount {
-		uploaders.Go(func() error { return r.sendUpload(ctx, 0, time.Hour) })
-	}
-	for range inboundUploadCount {
-		uploaders.Go(func() error { return r.sendUpload(ctx, 1, 0) })
+	for range count {
+		uploaders.Go(func() error { return r.sendUpload(ctx, relayIndex, max(time.Until(dueAt), 0)) })
 	}
 	require.NoError(r.b, uploaders.Wait())
 }
