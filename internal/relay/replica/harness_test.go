@@ -32,8 +32,10 @@ const (
 // cluster runs three nodes in this process, on file systems in memory that
 // forget unsynced writes when asked.
 type cluster struct {
-	t            *testing.T
-	maxLogBytes  int64
+	t           *testing.T
+	maxLogBytes int64
+	// maxAbsence is by default so short that a stopped node needs a snapshot after maxLogBytes.
+	maxAbsence   time.Duration
 	tickInterval time.Duration
 	serve        func(node uint64, service network.Service, connection net.Conn)
 
@@ -118,9 +120,10 @@ func (c *cluster) start(id uint64) {
 	node, err := Start(Options{
 		Membership: membership, MembershipPath: member.membershipPath, StoreDirectory: "/store", Directory: "/raft",
 		Store:    store.Options{FS: files, Logger: logger, Clock: c.clock, SegmentBytes: testSegmentBytes, MemTableBytes: 1 << 20, CacheBytes: 1 << 20},
-		Listener: member.socket.Attach(), MaxLogBytes: c.maxLogBytes, TickInterval: cmp.Or(c.tickInterval, testTickInterval),
-		CPUMeter: &c.meters[id],
-		Dial:     func(ctx context.Context, _, address string) (net.Conn, error) { return c.dial(ctx, id, address) },
+		Listener: member.socket.Attach(), MaxLogBytes: c.maxLogBytes, MaxAbsence: cmp.Or(c.maxAbsence, time.Nanosecond),
+		TickInterval: cmp.Or(c.tickInterval, testTickInterval),
+		CPUMeter:     &c.meters[id],
+		Dial:         func(ctx context.Context, _, address string) (net.Conn, error) { return c.dial(ctx, id, address) },
 		Lead: func(ctx context.Context, database *store.Store) error {
 			c.mutex.Lock()
 			member.leaderStore = database

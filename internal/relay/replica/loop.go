@@ -305,7 +305,9 @@ func (l *loop) compactLog() error {
 				continue // A purge waits for no snapshot, which may never succeed.
 			}
 			if report.Role != RoleUnreachable && report.Role != RoleStalled || remote.isSendingSnapshot.Load() {
-				lastIndex = min(lastIndex, report.AppliedIndex)
+				lastIndex = min(lastIndex, l.limitToAcknowledged(remote, report.AppliedIndex))
+			} else if left := remote.departure.Load(); report.Role == RoleUnreachable && l.awaitsReturn(left) {
+				lastIndex = min(lastIndex, l.limitToAcknowledged(remote, left.appliedIndex))
 			}
 		}
 	}
@@ -315,6 +317,26 @@ func (l *loop) compactLog() error {
 		return nil
 	}
 	return l.log.compact(lastIndex, limit, firstSegment)
+}
+
+// limitToAcknowledged returns appliedIndex, or the earlier entry after which this leader would send to remote.
+// A peer that was paused applies the entries in its socket, and their acknowledgements are lost.
+func (l *loop) limitToAcknowledged(remote *peer, appliedIndex uint64) uint64 {
+	if l.leadership != nil {
+		l.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if id == remote.id && progress.Match >= l.log.base.Index {
+				appliedIndex = min(appliedIndex, progress.Match)
+			}
+		})
+	}
+	return appliedIndex
+}
+
+// awaitsReturn reports whether the log is kept for an unreachable peer. After a restart or a short
+// partition, its missing entries cost all nodes far less than a copy of the store.
+func (l *loop) awaitsReturn(left *departure) bool {
+	return left.appliedIndex >= l.log.base.Index && time.Since(left.at) < l.node.options.MaxAbsence &&
+		l.log.start.Segment >= l.log.disk.GetReleaseRequest() && l.log.disk.CheckSpace() == nil
 }
 
 // propose keeps no reference to next.changes, because Raft copies them.

@@ -20,6 +20,7 @@ import (
 const (
 	// DefaultMaxLogBytes is the default of Options.MaxLogBytes.
 	DefaultMaxLogBytes  = 256 << 20
+	defaultMaxAbsence   = 5 * time.Minute
 	defaultTickInterval = 100 * time.Millisecond
 	// electionTicks is the least silence after which a follower campaigns.
 	electionTicks = 10
@@ -52,6 +53,8 @@ type Options struct {
 	// MaxLogBytes bounds the log. A node that is further behind gets a
 	// snapshot, during which the log may grow to eight times the size.
 	MaxLogBytes int64
+	// MaxAbsence is how long the log may also grow to that size for a node that has become unreachable.
+	MaxAbsence time.Duration
 	// TickInterval is the heartbeat interval, and a tenth of the election timeout.
 	TickInterval time.Duration
 	// CPUMeter lets a leader that is short of CPU time hand over. The default is a governor.Meter.
@@ -154,6 +157,7 @@ func Start(options Options) (*Node, error) {
 func (o *Options) applyDefaults() {
 	o.Store = o.Store.ApplyDefaults()
 	o.MaxLogBytes = cmp.Or(o.MaxLogBytes, DefaultMaxLogBytes)
+	o.MaxAbsence = cmp.Or(o.MaxAbsence, defaultMaxAbsence)
 	o.TickInterval = cmp.Or(o.TickInterval, defaultTickInterval)
 	if o.CPUMeter == nil {
 		o.CPUMeter = governor.Meter{}

@@ -51,13 +51,23 @@ type peer struct {
 	report            atomic.Pointer[Report]
 	inbound, outbound connectionSlot
 	isSendingSnapshot atomic.Bool
+	// departure is the zero value until the first stream has ended.
+	departure atomic.Pointer[departure]
 	// snapshotDelay follows the last refusal of a snapshot. Only the goroutine that has set isSendingSnapshot uses it.
 	snapshotDelay time.Duration
+}
+
+// departure is the end of a stream to a peer, and the greatest AppliedIndex at such an end. A restarted
+// peer can report a lower one, although its log has those entries.
+type departure struct {
+	at           time.Time
+	appliedIndex uint64
 }
 
 func newPeer(id uint64) *peer {
 	remote := &peer{id: id, sendQueue: make(chan *raftpb.Message, sendQueueCapacity), controlQueue: make(chan *raftpb.Message, sendQueueCapacity)}
 	remote.report.Store(&Report{Role: RoleUnreachable, Problem: "not connected yet"})
+	remote.departure.Store(&departure{})
 	return remote
 }
 
@@ -131,6 +141,9 @@ func (s *connectionSlot) holds(connection net.Conn) bool {
 func (n *Node) maintainStream(remote *peer) {
 	for n.ctx.Err() == nil {
 		err := n.runStream(remote)
+		if last := remote.report.Load(); last.Role != RoleUnreachable {
+			remote.departure.Store(&departure{time.Now(), max(last.AppliedIndex, remote.departure.Load().appliedIndex)})
+		}
 		previous := n.setReport(remote, &Report{Role: RoleUnreachable, Problem: err.Error()})
 		if previous.Role != RoleUnreachable && n.ctx.Err() == nil {
 			n.logger.Warn("lost the connection to a node", "node", remote.id, "error", err)

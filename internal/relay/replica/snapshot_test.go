@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -36,6 +37,31 @@ func TestLogKeepsEntriesThatAConnectedPeerLacks(t *testing.T) {
 	writeValues(catchUpLogFactor * maxLogBytes)
 	c.waitUntil("the log is within the higher limit", func() bool { return c.getReport(other).LogBytes <= catchUpLogFactor*maxLogBytes })
 	c.heal()
+	c.waitUntil("the log is within its limit", func() bool { return c.getReport(other).LogBytes <= maxLogBytes })
+}
+
+func TestRestartedNodeCatchesUpFromTheLog(t *testing.T) {
+	const maxLogBytes, valueBytes, valueCount = 64 << 10, 8 << 10, 32
+	c := startCluster(t, func(c *cluster) { c.maxLogBytes, c.maxAbsence = maxLogBytes, time.Hour })
+	leader, away, other := c.waitUntilRedundant()
+	c.put("first", "value")
+	applied := c.getReport(leader).AppliedIndex
+	for _, id := range []uint64{leader, other} {
+		c.waitUntil("the node has a report of the first value", func() bool { return c.getNode(id).peers[away].report.Load().AppliedIndex >= applied })
+	}
+	c.cutPower(away)
+	value := strings.Repeat("x", valueBytes)
+	for index := range valueCount {
+		c.put(fmt.Sprint(index), value)
+	}
+	for _, id := range []uint64{leader, other} {
+		c.waitUntil("the node has lost its peer", func() bool { return c.getNode(id).peers[away].report.Load().Role == RoleUnreachable })
+		require.NoError(t, c.getNode(id).call(func(l *loop) error { return l.compactLog() }))
+	}
+	c.start(away)
+	disk := c.getNode(away).GetDisk()
+	c.waitUntil("the node has caught up", func() bool { return c.getReport(away).AppliedIndex >= applied+valueCount })
+	require.True(t, disk == c.getNode(away).GetDisk(), "a snapshot has replaced the store")
 	c.waitUntil("the log is within its limit", func() bool { return c.getReport(other).LogBytes <= maxLogBytes })
 }
 
