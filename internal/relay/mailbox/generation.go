@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"example.org/vostok/internal/relay/keytable"
@@ -43,6 +44,12 @@ func (l *sliceList) getNextBlockLength() uint32 {
 		return min(end, maxBlockLength)
 	}
 	return 0
+}
+
+// countLastBlockSlices returns the number of slices in the block of the latest one. The list must not be empty.
+func (l *sliceList) countLastBlockSlices() uint32 {
+	position := l.length - 1 + minBlockLength
+	return position%min(uint32(1)<<(bits.Len32(position)-1), maxBlockLength) + 1
 }
 
 // journalUpdate is the part of an entry that the recipients of an update share. A small relay, and the target
@@ -265,16 +272,30 @@ func (g *generation) collectEntries(entries []tailEntry, local string, firstUID 
 		return entries
 	}
 	start, end := g.countUpdatesBefore(bounds.first), g.countUpdatesBefore(bounds.next)
-	for next := g.heads.At(mailbox).latest; next > 0; {
-		slice := g.slices.At(next - 1)
-		if slice.uid < firstUID || slice.update < start {
-			break
+	for list := *g.heads.At(mailbox); list.length > 0; {
+		// Only the first slice of a block leads to the next, so the cache misses within a block overlap.
+		count := list.countLastBlockSlices()
+		previous := g.slices.At(list.latest - count).previous
+		for offset := range count {
+			slice := g.slices.At(list.latest - 1 - offset)
+			if slice.uid < firstUID || slice.update < start {
+				return entries
+			}
+			if slice.update < end && (ids == nil || containsSorted(ids, slice.deliveryID)) {
+				update := g.updates.At(slice.update)
+				entries = append(entries, tailEntry{slice, update, g.batches.At(update.batch)})
+			}
 		}
-		if _, hasID := slices.BinarySearch(ids, slice.deliveryID); slice.update < end && (hasID || ids == nil) {
-			update := g.updates.At(slice.update)
-			entries = append(entries, tailEntry{slice, update, g.batches.At(update.batch)})
-		}
-		next = slice.previous
+		list.latest, list.length = previous, list.length-count
 	}
 	return entries
+}
+
+// containsSorted has no branch that is hard to predict if numbers has one element, as for most queries.
+func containsSorted(numbers []int64, number int64) bool {
+	if len(numbers) == 1 {
+		return numbers[0] == number
+	}
+	_, found := slices.BinarySearch(numbers, number)
+	return found
 }
