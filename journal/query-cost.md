@@ -29,3 +29,5 @@ The table takes 9 to 12 bytes per slice, on top of 24 and within the journal's l
 | A cache of sorted IDs for large mailboxes | Runs now cost 2 ns per entry, which equals the rest of a query at 10,000 entries. The cache would have to follow alias IDs, imports and older snapshots, and an error would repeat mail. |
 
 So the cost still grows with the runs of a mailbox. Unfetched chat has one run per message.
+
+The hash table was later replaced by [adjacent blocks and a Bloom filter](takeover-cost.md).
