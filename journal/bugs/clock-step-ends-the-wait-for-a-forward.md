@@ -1,6 +1,6 @@
 # A step of the device's clock repeated an update
 
-**Found by** repeated runs of `scenarios/faults` under CPU contention, in 1 of 60.
+**Found by** repeated runs of `scenarios/faults` under CPU contention, once in about 60.
 
 **Symptom.** A contact's former relay had the update and was down before it had forwarded it. The mover's clock was set right after being a year ahead,
 and the device at once sent the update to the new address too.

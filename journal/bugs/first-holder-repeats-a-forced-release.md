@@ -1,6 +1,6 @@
 # The first holder repeated a standby's forced release
 
-**Found by** repeated runs of `scenarios/faults` under CPU contention, in 1 of 75.
+**Found by** repeated runs of `scenarios/faults` under CPU contention, once in about 75.
 
 **Symptom.** Two of a mover's record relays failed in turn for 10 minutes. The standby forced its release. Three minutes later the first holder got a
 lease, and sent the whole set again.

@@ -1,6 +1,6 @@
 # A contact who moved during the release got one update twice
 
-**Found by** `test/faults`, which failed once in CI with `no_repeats`. That run's logs were lost. Under CPU contention, 3 of the first 20 runs of
+**Found by** `test/faults`, which failed once in CI with `no_repeats`. That run's logs were lost. Under CPU contention, 3 of the first 24 runs of
 `scenarios/faults` showed a repeat, and so did 3 of about 300 schedules in virtual time that imitate the CI run: a contact leaves a relay that is
 down for minutes and then restarts several times, and that relay also holds the mover's updates. Traces of the uploads, rounds and queries gave
 eight causes. The first three need only one device, and fit the CI run; which of them it was is unknown.
