@@ -3,7 +3,7 @@
 **Found by** `test/faults`, which failed once in CI with `no_repeats`. That run's logs were lost. Under CPU contention, 3 of the first 24 runs of
 `scenarios/faults` showed a repeat, and so did 3 of about 300 schedules in virtual time that imitate the CI run: a contact leaves a relay that is
 down for minutes and then restarts several times, and that relay also holds the mover's updates. Traces of the uploads, rounds and queries gave
-eight causes. The first three need only one device, and fit the CI run; which of them it was is unknown.
+nine causes. The first three need only one device, and fit the CI run; which of them it was is unknown.
 
 In each, one holder sends to the contact's former address, whose drain forwards the update, and another to the new one.
 
@@ -17,6 +17,7 @@ In each, one holder sends to the contact's former address, whose drain forwards 
 | A sibling had just raised the revision. The holder added the new address, and ignored the outranked list that skipped the former one. | That is a conflict. | `TestConditionalUploadIsRefusedIfItsSkipListIsOutranked` |
 | A device that had missed the contact's move uploaded on a listing from before its sibling's upload, and outranked the sibling's list. | With siblings every upload is conditional, and a conflict adopts the replaced addresses. | `TestUploadOfADeviceWithSiblingsIsConditional`, `TestConflictAdoptsTheAddressesThatASiblingHasReplaced` |
 | After a conflict, the device planned again with its earlier address book and the earlier listings of the other holders, and lifted a sibling's skip. | It reads all of them again. | `TestAddressThatAContactLeavesBeforeAConflictIsNotUploaded` |
+| Two devices skipped different addresses at once, and one list prevailed. The other device did not repeat its skip, because the new address had meanwhile got the update. | A former address is skipped for as long as a holder has it. | `TestFormerAddressIsSkippedAfterTheNewOneIsDelivered` |
 
 **Cost.** None without faults. A repeat after a former relay's death can start up to 10 minutes later. A holder learns which new addresses belong to the
 contacts who have left one relay that is down; before, those of all such relays shared a redirect.

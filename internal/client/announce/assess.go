@@ -256,6 +256,8 @@ func (e *Evidence) Assess(a *Account, contactIndex *ContactIndex, answers []Answ
 		if targets := e.assessContact(result, &view, contact, all, now); len(targets) > 0 {
 			result.pending = append(result.pending, pendingContact{contact, targets, view.State != ContactNotUploaded, e.findHeldFormerAddresses(a, contact, all)})
 			result.replaceFormerAddresses(contact, targets, e.Delivered, release.MaxTags-len(skip))
+		} else if view.State == ContactReached {
+			result.replaced = append(result.replaced, e.listRedundantTags(contact, all)...)
 		}
 		result.Contacts = append(result.Contacts, view)
 	}

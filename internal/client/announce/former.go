@@ -25,6 +25,18 @@ func (s *Assessment) replaceFormerAddresses(contact *taggedContact, pending []Ta
 	}
 }
 
+// listRedundantTags returns the former addresses that a holder still has although a current one has the update. That
+// happens if a sibling's concurrent upload has outranked their skip.
+func (e *Evidence) listRedundantTags(contact *taggedContact, all holdings) (tags []release.Tag) {
+	for _, former := range contact.former {
+		if all.held.Contains(former.getDeliveryTag()) && !e.isDelivered(former) && slices.ContainsFunc(contact.current, e.isDelivered) &&
+			!slices.Contains(e.SiblingAddresses[contact.Fingerprint], former.Address) {
+			tags = append(tags, former.Tag)
+		}
+	}
+	return tags
+}
+
 // heldAddress is a former address to which a holder may still deliver.
 type heldAddress struct {
 	deliveryTag release.Tag

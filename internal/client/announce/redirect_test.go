@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -69,4 +70,16 @@ func TestUploadOfADeviceWithSiblingsIsConditional(t *testing.T) {
 	require.Nil(t, f.planUploads(contact).Steps[0].IfStored)
 	f.account.State.Devices = []account.Device{{ID: "first"}, {ID: "second"}}
 	require.NotNil(t, f.planUploads(contact).Steps[0].IfStored)
+}
+
+func TestFormerAddressIsSkippedAfterTheNewOneIsDelivered(t *testing.T) {
+	contact, redirect := newMovedContact("first")
+	f := newFailover(t, nil, SkipList{})
+	f.applyListings(
+		api.UploadStatus{Revision: 1, Delivered: redirect.Successors, Skip: redirect.Former, Replaced: redirect.Former},
+		api.UploadStatus{Revision: 2, Held: redirect.Former, IsStandby: true})
+	steps := f.planUploads(contact).Steps
+	require.True(t, slices.ContainsFunc(steps, func(step Step) bool {
+		return step.Mailbox == f.answers[1].Mailbox && step.Revision > 2 && slices.Equal(step.Skip, redirect.Former)
+	}), "the uploads are %+v", steps)
 }
