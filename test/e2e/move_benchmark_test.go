@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -14,6 +16,12 @@ import (
 // BenchmarkMovesInARow moves one profile round six of eight relays, so that each move leaves one more draining address.
 // It reports the median duration of the command for five consecutive moves. VOSTOK_TEST_BINARY selects another release.
 func BenchmarkMovesInARow(b *testing.B) {
+	b.Run("no-contacts", func(b *testing.B) { measureMovesInARow(b, false) })
+	// Each former relay then holds an update, and gets every later version of the burst.
+	b.Run("one-contact", func(b *testing.B) { measureMovesInARow(b, true) })
+}
+
+func measureMovesInARow(b *testing.B, hasContact bool) {
 	const windowSize = 5
 	firstMoves := []int{1, 13, 28, 58}
 	runVostok := func(arguments ...string) time.Duration {
@@ -30,6 +38,13 @@ func BenchmarkMovesInARow(b *testing.B) {
 		time.Sleep(3 * time.Second) // The writes of the start make each relay pace its commits for 2 s.
 		flags := []string{"--profile", filepath.Join(directory, "profile"), "--network", filepath.Join(directory, "network.json")}
 		runVostok(append(flags, "init", "relay1.test")...)
+		if hasContact {
+			contactFlags, card := append([]string{"--profile", filepath.Join(directory, "contact")}, flags[2:]...), filepath.Join(directory, "contact.vcf")
+			runVostok(append(contactFlags, "init", "relay8.test")...)
+			content, err := exec.Command(executable, append(contactFlags, "contact", "export")...).Output()
+			require.NoError(b, errors.Join(err, os.WriteFile(card, content, 0o600)))
+			runVostok(append(flags, "contact", "import", card)...)
+		}
 		durations = nil
 		for number := 1; number < slices.Max(firstMoves)+windowSize; number++ {
 			durations = append(durations, runVostok(append(flags, "move", fmt.Sprintf("relay%d.test", number%6+1))...))

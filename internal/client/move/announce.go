@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/vostok/internal/address"
@@ -18,7 +19,6 @@ import (
 	"example.org/vostok/internal/client/records"
 	"example.org/vostok/internal/client/store"
 	"example.org/vostok/internal/clock"
-	"example.org/vostok/internal/crashpoint"
 	"example.org/vostok/internal/format/cert"
 	"example.org/vostok/internal/format/record"
 	"example.org/vostok/internal/format/release"
@@ -84,6 +84,8 @@ type reconciliation struct {
 	attachedSkip    release.TagSet
 	// writtenCopies has the copies of the account record that uploads have written since the last save.
 	writtenCopies []announce.CopyResult
+	// uploadMutex guards writtenCopies and account during sendSteps.
+	uploadMutex sync.Mutex
 
 	account      *announce.Account
 	keys         releaseKeys
@@ -397,16 +399,15 @@ func (p *reconciliation) uploadPending(ctx context.Context) (failure, err error)
 		if err != nil {
 			return nil, err
 		}
-		for _, step := range plan.Steps {
-			upload, err := p.buildUpload(step, groups)
-			if err != nil {
-				return nil, err
+		var answers []announce.Answer
+		for index, step := range plan.Steps {
+			if len(answers) == 0 {
+				if answers, err = p.sendSteps(ctx, plan.Steps[index:index+p.countConcurrentSteps(plan.Steps[index:])], groups); err != nil {
+					return nil, err
+				}
 			}
-			upload.Hold = api.Duration(p.evidence.ComputeHold(p.isImmediate(), p.GetTimers(), p.getTime()))
-			answer, err := p.sendUpload(ctx, step.Mailbox, upload)
-			if err != nil {
-				return nil, err
-			}
+			answer := answers[0]
+			answers = answers[1:]
 			if step.IfStored != nil && api.HasCode(answer.Err, api.CodeConflict) {
 				if hasChanged, err := p.recoverFromConflict(ctx, step.Mailbox); err != nil || hasChanged {
 					return errors.New("your contacts have changed during the upload"), err
@@ -454,51 +455,4 @@ func (p *reconciliation) recoverFromConflict(ctx context.Context, holder announc
 	p.assess()
 	p.identifySiblingAddresses(ctx)
 	return false, nil
-}
-
-// sendUpload repeats a request that fails without a reply once, so that one lost packet
-// causes no failover.
-func (p *reconciliation) sendUpload(ctx context.Context, mailbox announce.Mailbox, upload api.Upload) (announce.Answer, error) {
-	answer := announce.Answer{Mailbox: mailbox}
-	write, written, err := p.proxy.BuildPostponedWrite(p.account, mailbox.Address.Domain())
-	if upload.RecordWrite = write; err != nil {
-		return answer, err
-	}
-	if index := p.findAnswer(mailbox); index >= 0 {
-		answer.IsCutOff, answer.IsUnprobed = p.answers[index].IsCutOff, p.answers[index].IsUnprobed
-	}
-	for range 2 {
-		crashpoint.Reach("client.announce.before-upload")
-		if p.firstVersion == 0 {
-			crashpoint.Reach("client.announce.before-amend")
-		}
-		var list api.UploadList
-		err := p.repeatWhileOverloaded(ctx, func() (err error) {
-			ctx, cancel := context.WithTimeout(ctx, p.computeUploadTimeout(upload))
-			defer cancel()
-			list, err = p.API.PutUpload(ctx, mailbox.Credentials, upload)
-			return err
-		})
-		crashpoint.Reach("client.announce.after-upload")
-		if p.firstVersion == 0 {
-			crashpoint.Reach("client.announce.after-amend")
-		}
-		if write != nil && list.RecordResult != nil && list.RecordResult.Error == nil {
-			p.writtenCopies = append(p.writtenCopies, written)
-			announce.ApplyCopies(p.account, p.writtenCopies, p.getTime())
-		}
-		refusal, isRefusal := errors.AsType[*api.Error](err)
-		answer.Uploads, answer.Err = list.Uploads, err
-		if answer.IsUploadLost = err != nil && !answer.IsUnsupported() && (!isRefusal || refusal.Code == api.CodeUnavailable); !answer.IsUploadLost {
-			break
-		}
-	}
-	return answer, nil
-}
-
-// computeUploadTimeout grows with the upload, so that a relay that hangs delays a small
-// one's failover by seconds, and a large one passes at 100 kbit/s.
-func (p *reconciliation) computeUploadTimeout(upload api.Upload) time.Duration {
-	const timePerRecipient = 12 * time.Millisecond
-	return profile.APITimeout + time.Duration(upload.CountRecipients())*timePerRecipient
 }

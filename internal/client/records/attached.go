@@ -33,7 +33,7 @@ func (p *RecordProxy) AttachWrite(hosts []string, key record.Key, sealed record.
 
 // AttachLocator is AttachWrite for the locator of changed. Each host takes it only together with the account
 // record of changed, so that no contact learns an address that the devices cannot. Its hosts are therefore
-// those that are record relays of previous too. It returns the key for ListConfirmed.
+// those that keep the account record of both previous and changed. It returns the key for ListConfirmed.
 //
 // It attaches nothing if the account has siblings. One of them may have retired the locator, and a
 // host that has missed that change reports no conflict.
@@ -41,7 +41,10 @@ func (p *RecordProxy) AttachLocator(previous *account.State, changed *announce.A
 	if changed.State.HasSiblings() {
 		return record.Key{}, nil
 	}
-	hosts := slices.DeleteFunc(slices.Clone(changed.State.ListRecordRelays()), func(host string) bool { return !slices.Contains(previous.ListRecordRelays(), host) })
+	knownHosts, nextHosts := (&announce.Account{State: previous, Progress: changed.Progress}).ListRecordHosts(), changed.ListRecordHosts()
+	hosts := slices.DeleteFunc(slices.Clone(changed.State.ListLocatorHosts()), func(host string) bool {
+		return !slices.Contains(knownHosts, host) || !slices.Contains(nextHosts, host)
+	})
 	// A confirmed locator stands for the invite records too, which ReconcileLocator writes with it.
 	if invitationWrites, err := p.client.listInvitationWrites(changed, hosts); err != nil || len(invitationWrites) > 0 {
 		return record.Key{}, err

@@ -36,7 +36,7 @@
 //
 // # Writing the locator record
 //
-// Unless the account has several devices, a record relay that it had before a change takes the
+// Unless the account has several devices, a relay that kept its account record before a change takes the
 // locator record together with the account record (if_previous_written), so that no contact
 // learns an address that the user's devices cannot. In all other cases it is written without a
 // condition once the change is saved, because any copy of the account record may show that a
