@@ -171,8 +171,8 @@ func startTakeoverRun(b *testing.B) *takeoverRun {
 
 // createMailboxes signs up, because relay.Seed would write a store that an earlier release cannot open.
 func (r *takeoverRun) createMailboxes() {
-	// A sign-up waits for a commit, so each relay needs many connections.
-	const accountsPerConnection = 400
+	// A sign-up can take a third of a second, so each relay needs many connections.
+	const accountsPerConnection = 125
 	clients, ctx := errgroup.WithContext(r.b.Context())
 	for relayIndex := range takeoverRelayCount {
 		r.expectedMovers[relayIndex] = make([][]uint32, countMailboxes(relayIndex))
