@@ -27,10 +27,10 @@ No change was measured by itself at full size.
 |---|---|
 | The collector waits while a file loses blobs (`b08d74d9`) | In a test that deletes 95% of 32 MB over five minutes, it copied 25 MB before, and under 3.3 MB now. |
 | A leader's probe ends after 100 ms if it gets two thirds of its threads (`95ded066`) | A fifth of the duration in that case. Nearly all of the 59 CPU-seconds were on leaders. |
-| A heap above 128 MiB is collapsed into huge pages (`a80d10cd`) | `BenchmarkTakeover`, three nodes, one simultaneous pair: 4.78 against 4.95 ms per mover. `BenchmarkLargeRelay/destination`, two pairs: fetches 9% and 6% cheaper, deliveries 6% dearer and equal. |
+| A heap above 128 MiB is collapsed into huge pages (`a80d10cd`) | `BenchmarkTakeover`, three nodes, one simultaneous pair: 4.78 against 4.95 ms per mover, and a peak of 1,030 against 966 MiB, which we did not explain. `BenchmarkLargeRelay/destination`, two pairs: fetches 9% and 6% cheaper, deliveries 6% dearer and equal. |
 | Fewer compactions and a smaller block cache (`a0da2f31`) | Below |
 | The row cache has an index of its own (`dcb15c12`) | `BenchmarkRowCache`, three pairs: 1.42 to 1.55 µs against 1.81 to 2.06, with 1% fewer hits |
-| The log is kept for a node that has been unreachable for under five minutes | The surge had two copies of a store, for about 70 CPU-seconds. In one trial, a node that had missed 400 MiB under load now caught up within a few seconds. |
+| The log is kept for a node that has been unreachable for under five minutes (`6c46242d`) | The surge had two copies of a store, for about 70 CPU-seconds. In one trial, a node that had missed 400 MiB under load now caught up within a few seconds. |
 
 **Huge pages.** A tenth of a large node's samples wait for memory: in marking, the allocator, the memtable and the row cache. Only ranges that are wholly
 resident are collapsed, so the resident memory does not grow as it would with `MADV_HUGEPAGE`. The first version called `mincore`, for which
@@ -59,6 +59,8 @@ We counted the keys that Pebble writes, of which about 3.5 million are flushes. 
 
 In three simultaneous pairs, the chosen variant took 16.3 to 17.4 CPU-seconds to write, against 22.0 to 23.8. Its reads took 11.4 to 12.9 against 12.4 to 13.1, with 64 MiB less
 of block cache. Threshold 24 makes reads a third dearer. Value separation would need a scrubber and a purge for Pebble's blob files.
+
+With the real services, in `BenchmarkTakeover` with 30,000 movers, one follower had the new settings and one the old. They wrote 1.98 and 2.38 million keys. That store is a third of the size.
 
 **Wrong guess:** that a file for every table isolates the tombstones. It makes the files of the blobs' rows and of timers dense, so that Pebble pushes them to the last level after every flush.
 
