@@ -78,16 +78,18 @@ type decline struct {
 	liveBytes int64
 }
 
-func (c *collector) recordDeclines(files []fileUsage) {
+// recordDeclines reports whether a file of the previous count has declined.
+func (c *collector) recordDeclines(files []fileUsage) (hasDeclined bool) {
 	previous := c.declines
 	c.declines = make(map[segment.FileID]decline, len(files))
 	for _, file := range files {
 		last, found := previous[file.id]
 		if !found || file.liveBytes < last.liveBytes-last.liveBytes/declineDivisor {
-			last = decline{c.countedAt, file.liveBytes}
+			last, hasDeclined = decline{c.countedAt, file.liveBytes}, hasDeclined || found
 		}
 		c.declines[file.id] = last
 	}
+	return hasDeclined
 }
 
 // isSettling reports whether a copy of file should wait for further deletions.
@@ -137,7 +139,9 @@ func (c *collector) collectSparseFiles() (err error) {
 	if files, c.blobCount, err = c.measureFiles(); err != nil {
 		return err
 	}
-	c.recordDeclines(files)
+	if c.recordDeclines(files) {
+		c.countDelay = 0 // Deletions have begun.
+	}
 	maxLivePercent, freedBytes := int64(defaultLivePercent), int64(0)
 	if availableBytes < 4*ReservedBytes {
 		maxLivePercent = scarceLivePercent
