@@ -13,6 +13,7 @@ func TestCollectorCopiesOnlyWhatFits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fileSystem := vfs.NewMem()
 		s, kept := openTestStore(t, fileSystem), map[BlobID][]byte{}
+		synctest.Wait() // A first round after the writes would leave nothing to wake the collector.
 		for index := range 50 {
 			data := buildRandomBytes(byte(index), testSegmentBytes/10)
 			if id := putBlob(t, s, data); index%4 > 0 {
