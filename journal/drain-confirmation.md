@@ -22,4 +22,4 @@ The confirmation of the device's clock before a retirement is gone, because no r
 
 **The cost of many drains.** Each drain's request, reply and login loaded the whole account, so a move's work grew with the square of their number. Replies now share
 a transaction, the locator is written once, and logins use a cached state. The 60th move in a row took 449 to 532 ms in three alternating runs, against 722 to 814 ms at
-013c8072 and 279 to 322 ms at 8252bf8. The first took 196 to 257 ms, against 161 to 193 ms. Each drain still needs a login and a request, because each move changes its targets.
+013c8072 and 279 to 322 ms at 8252bf8. The first took 196 to 257 ms, against 161 to 193 ms. Each drain still needs a login and a request, because each move changes its targets. [The later work](moves-in-a-row.md) made the rest cheaper.
