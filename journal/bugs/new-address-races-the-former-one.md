@@ -10,7 +10,7 @@ In each, one holder sends to the contact's former address, whose drain forwards 
 | Cause | Fix | Test |
 |---|---|---|
 | A new address that was uploaded under an earlier burst had no redirect, so its holder sent although a returning holder had reached the former one. | It has a redirect. | `silent-holder-of-an-earlier-burst-returns.txt` |
-| A sync counted the outage of the former relay from the release, although the update had arrived there much later. | It counts from the last listing that still held the address. | `late-delivery-waits-for-its-forward.txt` |
+| A sync counted the outage of the former relay from the release, although the update had arrived there much later. | It counts from the last listing that still held the address, or from the last progress of an open upload. A device that first sees a finished upload still counts from the release. | `late-delivery-waits-for-its-forward.txt`, `sibling-waits-for-the-forward-of-a-late-delivery.txt` |
 | Without a receipt, the device did not wait for a former relay that was down. | A delivered former address counts like a receipt. | `repeat-without-a-receipt-overtakes-a-forward.txt` |
 | No redirect covered a silent relay whose upload the device had not seen, or a former relay that counted as dead and then returned. All former relays that were down shared one, which a dead one among them kept from being met. | Both have a redirect, and each such relay has its own. | `unseen-holder-sends-to-a-former-address.txt`, `TestEachFormerRelayThatIsDownOrDeadHasItsOwnRedirect` |
 | An open attempt was given up if any holder listed its relay as dead. This one was found by reading. | The holder of the attempt decides. | `TestOpenAttemptIsAwaitedAlthoughAnotherHolderListsItsRelayAsDead` |

@@ -35,7 +35,7 @@ type Evidence struct {
 	// summary has shown. Offered has those that a holder has held.
 	Delivered release.TagSet `json:"delivered,omitempty"`
 	Offered   release.TagSet `json:"offered,omitempty"`
-	// HeldAt is the latest time at which a holder still listed an address that has since been delivered.
+	// HeldAt is the latest time at which a holder is known to have had an address that has since been delivered.
 	HeldAt time.Time `json:"held_at,omitzero"`
 	// Absent has those of Delivered that a query has found absent.
 	Absent release.TagSet `json:"absent,omitempty"`
@@ -182,6 +182,10 @@ func (e *Evidence) ApplyAnswer(answer Answer, now time.Time) {
 	default:
 		status := *listed
 		e.addDelivered(status.Delivered)
+		// A first listing does not show when each address was delivered, but an open upload shows its last progress.
+		if progressAt := now.Add(-time.Duration(status.OverdueBy)); report.Upload == nil && len(status.Held) > 0 && len(status.Delivered) > 0 && progressAt.After(e.HeldAt) {
+			e.HeldAt = progressAt
+		}
 		e.Offered = e.Offered.Union(status.Held)
 		if e.LacksIDs = e.LacksIDs || !status.HasIDs; len(status.Receipts) > 0 {
 			e.receipts = append(e.receipts, holderReceipts{status.Delivered.Subtract(status.Adopted), status.Receipts, !status.HasIDs})
