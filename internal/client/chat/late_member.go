@@ -27,13 +27,14 @@ func (c *Service) addLateMembers(tx *store.Tx, id string, added []group.Member) 
 		// An amendment follows its message. The notice of a removal has a list of members without the new ones.
 		recipients := lateRecipients[row.Target]
 		if row.Kind == store.KindShown && row.Details.GroupState == nil {
+			writtenAt := c.estimateWritingTime(row, stored.Progress.ClockOffset)
 			for _, member := range added {
 				contact, _, err := tx.GetContact(member.Fingerprint)
 				if err != nil {
 					return err
 				}
-				// A relay's clock dates the addition.
-				if !contact.Blocked && member.Fingerprint != c.Fingerprint() && member.ChangedAt <= row.SentAt.Add(stored.Progress.ClockOffset).Unix() {
+				// Delta Chat dates an addition by its own clock, or not at all, so it also must have arrived before. In a tie, the member gets nothing.
+				if !contact.Blocked && member.Fingerprint != c.Fingerprint() && max(member.ChangedAt, member.Origin.StoredAt) < writtenAt.Unix() {
 					recipients = append(recipients, member.Fingerprint)
 				}
 			}
@@ -44,6 +45,22 @@ func (c *Service) addLateMembers(tx *store.Tx, id string, added []group.Member) 
 		}
 	}
 	return nil
+}
+
+// estimateWritingTime returns when row was queued, by the relays' clocks, or zero if that is unknown. The device's clock may have
+// been wrong then, so it subtracts the row's age from the present. storedOffset counts only if no relay has told its time.
+func (c *Service) estimateWritingTime(row store.Message, storedOffset time.Duration) time.Time {
+	age := c.Clock.Now().Sub(row.StoredAt)
+	if uptime, written := c.Clock.ReadUptime(), row.Details.UptimeAtWriting; uptime.BootID != "" && uptime.BootID == written.BootID {
+		age = uptime.Elapsed - written.Elapsed
+	}
+	if age < 0 {
+		return time.Time{}
+	}
+	if relayTimes := c.listRelayTimes(); len(relayTimes) > 0 {
+		return slices.MinFunc(relayTimes, time.Time.Compare).Add(-age)
+	}
+	return c.Clock.Now().Add(min(storedOffset, 0) - age)
 }
 
 // addRecipients extends the recipients of row, which is not submitted.

@@ -168,6 +168,9 @@ func (c *Service) queueMessage(tx *store.Tx, row *store.Message, files []pgpmime
 			return err
 		}
 		recordGroupState(row, state)
+		if row.Kind == store.KindShown {
+			row.Details.UptimeAtWriting = c.Clock.ReadUptime()
+		}
 		subject := cmp.Or(group.GetAddedMember(row.Details.Headers), group.GetRemovedMember(row.Details.Headers))
 		if member := state.FindMember(subject); member != nil {
 			if err := c.recordMemberChanges(tx, state.ID, []group.Member{*member}); err != nil {

@@ -2,6 +2,7 @@ package chat
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,17 +26,22 @@ type relayReading struct {
 	local clock.Reading
 }
 
-// getStampTime returns the device's time, or the latest time of a relay if the device is ahead of them all.
-func (c *Service) getStampTime() time.Time {
+// listRelayTimes returns the present time of each relay that has a valid reading.
+func (c *Service) listRelayTimes() (times []time.Time) {
 	c.stampClock.mutex.Lock()
 	defer c.stampClock.mutex.Unlock()
-	var latest time.Time
 	for _, reading := range c.stampClock.readings {
 		// A suspension looks like a step, and stops the monotonic clock.
-		if relayNow := reading.time.Add(c.Clock.MeasureElapsed(reading.local)); relayNow.After(latest) && c.Clock.MeasureStep(reading.local).Abs() < offsetTolerance {
-			latest = relayNow
+		if c.Clock.MeasureStep(reading.local).Abs() < offsetTolerance {
+			times = append(times, reading.time.Add(c.Clock.MeasureElapsed(reading.local)))
 		}
 	}
+	return times
+}
+
+// getStampTime returns the device's time, or the latest time of a relay if the device is ahead of them all.
+func (c *Service) getStampTime() time.Time {
+	latest := slices.MaxFunc(append(c.listRelayTimes(), time.Time{}), time.Time.Compare)
 	if now := c.Clock.Now(); latest.IsZero() || now.Sub(latest) < offsetTolerance {
 		return now
 	}

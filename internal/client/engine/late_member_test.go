@@ -50,3 +50,28 @@ func TestQueuedGroupMessageGoesToNoBlockedNewMember(t *testing.T) {
 	require.Contains(t, alice.listInbox(), "queued")
 	require.NotContains(t, dave.listInbox(), "queued")
 }
+
+func TestQueuedGroupMessageGoesToNoLaterMember(t *testing.T) {
+	for name, test := range map[string]struct{ writingOffset, syncOffset, additionDelay time.Duration }{
+		"immediate addition":   {},
+		"fast clock":           {writingOffset: time.Hour, syncOffset: time.Hour, additionDelay: time.Minute},
+		"corrected fast clock": {writingOffset: 5 * time.Minute, additionDelay: time.Minute},
+	} {
+		t.Run(name, func(t *testing.T) {
+			group, alice, bob, _ := startGroup(t)
+			dave := createTestDevice(t, alice.relays, 0)
+			alice.importDevice(dave)
+			_, err := bob.openWithClockOffset(test.writingOffset).QueueDraft(t.Context(), types.Draft{Group: group.ID, Text: "queued"})
+			require.NoError(t, err)
+			alice.relays.Clock().Jump(test.additionDelay)
+			alice.requireGroup(alice.AddGroupMember(t.Context(), group.ID, dave.Fingerprint()))
+			alice.relays.WaitUntilSettled()
+			alice.relays.Clock().Jump(10 * time.Minute)
+			online := bob.openWithClockOffset(test.syncOffset)
+			online.Clock.Jump(test.additionDelay + 10*time.Minute)
+			syncInTurn(online, alice, dave)
+			require.Contains(t, alice.listInbox(), "queued")
+			require.NotContains(t, dave.listInbox(), "queued")
+		})
+	}
+}

@@ -118,6 +118,8 @@ type MessageDetails struct {
 	SendDeadline time.Time `json:"send_deadline,omitzero"`
 	// UptimeAtExpiry is ExpiresAt by the uptime of the system that queued the message.
 	UptimeAtExpiry clock.Uptime `json:"uptime_at_expiry,omitzero"`
+	// UptimeAtWriting is StoredAt by that uptime. Only a shown group message has it.
+	UptimeAtWriting clock.Uptime `json:"uptime_at_writing,omitzero"`
 	// EditedAt is the SentAt of the newest edit.
 	EditedAt time.Time `json:"edited_at,omitzero"`
 	// Reactions has the newest reaction of each user, withdrawn ones included.
