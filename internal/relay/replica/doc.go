@@ -19,8 +19,9 @@
 //     for a write's round.
 //   - A connection to a follower waits up to 3 s during an election. Vostok's HTTPS connections
 //     and links first seek the leader, with the ALPN identifier vostok-leader.
-//   - A node that is over 256 MiB of log behind, or 2 GiB while connected and for 5 minutes after,
-//     gets a verified copy of the store. If both stores do not fit, it deletes its own first.
+//   - A node that is over 256 MiB of log behind, or 2 GiB while connected and for 5 minutes after
+//     if 1 GiB stays free, gets a verified copy of the store. If both stores do not fit, it deletes
+//     its own first.
 //   - After three terms without a commit, the election timeout grows to at most 4 to 8 s.
 //   - A starting node waits for both peers, and votes only for a log as complete as theirs. An
 //     old disk causes one election.

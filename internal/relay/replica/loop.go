@@ -336,7 +336,7 @@ func (l *loop) limitToAcknowledged(remote *peer, appliedIndex uint64) uint64 {
 // partition, its missing entries cost all nodes far less than a copy of the store.
 func (l *loop) awaitsReturn(left *departure) bool {
 	return left.appliedIndex >= l.log.base.Index && time.Since(left.at) < l.node.options.MaxAbsence &&
-		l.log.start.Segment >= l.log.disk.GetReleaseRequest() && l.log.disk.CheckSpace() == nil
+		l.log.start.Segment >= l.log.disk.GetReleaseRequest() && !l.log.disk.IsSpaceLow()
 }
 
 // propose keeps no reference to next.changes, because Raft copies them.

@@ -7,8 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.org/vostok/internal/relay/store"
 )
 
 func TestLogKeepsEntriesThatAConnectedPeerLacks(t *testing.T) {
@@ -63,6 +66,25 @@ func TestRestartedNodeCatchesUpFromTheLog(t *testing.T) {
 	c.waitUntil("the node has caught up", func() bool { return c.getReport(away).AppliedIndex >= applied+valueCount })
 	require.True(t, disk == c.getNode(away).GetDisk(), "a snapshot has replaced the store")
 	c.waitUntil("the log is within its limit", func() bool { return c.getReport(other).LogBytes <= maxLogBytes })
+}
+
+func TestLogIsNotKeptForAnUnreachablePeerWhileSpaceIsLow(t *testing.T) {
+	const maxLogBytes, valueBytes, valueCount = 64 << 10, 8 << 10, 32
+	c := startCluster(t, func(c *cluster) { c.maxLogBytes, c.maxAbsence = maxLogBytes, time.Hour })
+	leader, away, other := c.waitUntilRedundant()
+	c.put("first", "value")
+	applied := c.getReport(leader).AppliedIndex
+	for _, id := range []uint64{leader, other} {
+		c.machines[id].files.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 3 * store.ReservedBytes, TotalBytes: 1 << 40})
+		c.waitUntil("the node has a report of the first value", func() bool { return c.getNode(id).peers[away].report.Load().AppliedIndex >= applied })
+	}
+	c.cutPower(away)
+	for index := range valueCount {
+		c.put(fmt.Sprint(index), strings.Repeat("x", valueBytes))
+	}
+	for _, id := range []uint64{leader, other} {
+		c.waitUntil("the log is within its limit", func() bool { return c.getReport(id).LogBytes <= maxLogBytes })
+	}
 }
 
 func TestSnapshotSupersedesAStalledTransfer(t *testing.T) {

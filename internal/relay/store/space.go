@@ -90,6 +90,10 @@ func (tx *Tx) UseReserve(allowance Allowance) (restore func()) {
 // SetPeersFull tells the Disk whether every peer that it could commit with lacks the reserve.
 func (d *Disk) SetPeersFull(areFull bool) { d.space.arePeersFull.Store(areFull) }
 
+// IsSpaceLow reports whether under four times the reserve is free. Optional data must be given up
+// then, because the collector needs time to free its space before the writes reach the reserve.
+func (d *Disk) IsSpaceLow() bool { return d.measureAvailableBytes() < 4*ReservedBytes }
+
 // measureCopySpace returns how many bytes background work may add before it frees any.
 func (d *Disk) measureCopySpace() int64 { return max(d.measureAvailableBytes()-minFreeBytes, 0) }
 
