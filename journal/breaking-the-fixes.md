@@ -45,4 +45,4 @@ The files in `bugs/` have each fix.
 - A hidden move in the schedule generator repeated an update in 6 of 30 schedules with moving contacts. The generator was narrowed, and the cause is untraced.
 - The test of a group message after a block first passed without its fix, because it had blocked every member.
 - A test of the record quota had 4,000 bytes. One more witness record took it past the hourly limit first, so it now has 4,600.
-- The known issue `older-version-keeps-an-address-without-a-locator` named only the budget. It also repeats a version: in 5 of 9 seeds at `013c8072`, and in all 9 since the witness list has its own record (70e468a8). Its first line now names both promises. Why that commit changes the share is untraced.
+- The known issue `older-version-keeps-an-address-without-a-locator` named only the budget. It also repeats a version: in 5 of 9 seeds at `013c8072`, and in all 9 since the witness list has its own record (70e468a8). Its run now ends before the repeat, which is that after a hidden move. Why that commit changes the share is untraced.

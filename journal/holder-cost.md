@@ -8,7 +8,7 @@ the holder took about 590 s after the arrival and 240 s in it. On one leader, th
 ## Method
 
 `go test ./internal/relay/holder -run NONE -bench Release/healthy -benchtime 6000x` now starts at the request body. It has a real queue and store, and no network or Raft.
-Old (`dd6e3e5e` with that benchmark) and new (`2fae78cc`) ran at the same time on the same four cores of a shared machine, three times. The new code also has others' changes to the store.
+Old (`dd6e3e5e` with that benchmark) and new (`2fae78cc`) ran at the same time on the same four cores of a shared machine, three times. The new code also has the changes to the store of that period.
 
 | Per upload of 400 recipients | Old | New |
 |---|---|---|

@@ -22,7 +22,7 @@ All figures below are from four cores of a busy machine, which all eight relays 
 | Pebble scans on the five small relays, per mover | 255 | 80 | 80 |
 
 The later columns include other work on the holder and the store. At `4cb38678` the successor's 92 CPU-seconds were 21% lookups in its own mailboxes, 15% TLS handshakes, 14% system calls, 6% the commit
-loop and 6% uploads. At this size a mailbox is asked about only four times, so 59 of the 82 local IDs per mover still read a mailbox. With 140,000 movers I estimate 24.
+loop and 6% uploads. At this size a mailbox is asked about only four times, so 59 of the 82 local IDs per mover still read a mailbox. With 140,000 movers the estimate is 24.
 
 What a failover still asks is 400 IDs before sending, 16 from the device, and 47 for the deliveries that the queries found. The last would end if the holder kept their
 positions as receipts. That needs further state in an upload's row, and was not built.
@@ -74,7 +74,7 @@ In the full surge at `dd6e3e5e`, the journal's hash table of IDs took 46 CPU-sec
 | A backlog waits up to 5 s for the indexer while the journal is nearly full (`4cb38678`) | In a test with 4,000 slices, under 200 runs instead of 3,346. |
 | A burst is indexed when it grows by under 1/256 in 20 s, not 1/24 (`4cb38678`) | One pass instead of two or more, for a burst with stragglers. |
 
-The last two are not measured at full size. By the profiles, I estimate that 2 million of the surge's runs were single slices that an overflowing journal had bypassed after restarts, and that 2.5 million came from a second
+The last two are not measured at full size. The profiles suggest that 2 million of the surge's runs were single slices that an overflowing journal had bypassed after restarts, and that 2.5 million came from a second
 pass for the last 5% of the updates. The second change keeps a steady flow in the journal for 85 minutes instead of 8, within the same memory.
 
 The blocks trade queries for deliveries: a slice is a third of a microsecond cheaper, and a stored ID in a tail up to 25 µs dearer. The surge had one query for 130 slices, and most tails are far shorter.

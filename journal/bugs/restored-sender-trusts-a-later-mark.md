@@ -10,6 +10,6 @@ whose deferrals it had lost.
 **Fix.** A start first reads the mark with the stored version. It then raises the version and probes again, before it sends or skips anything.
 
 **Test.** `TestRestartsOnAnOldDiskTrustNoMarkAboveADeferral`. The schedule above passes in 60 of 60 replays.
-`TestProbeAfterABatchWithoutAReplyHasAGreaterSettleVersion` now lets the destination answer at its end, because the second probe follows an answer.
+`TestProbeAfterABatchWithoutAReplyHasAGreaterSettleVersion` now lets the destination answer after a restart, because the second probe follows an answer.
 
 **Cost.** One more round trip after a start, for each destination with pending updates.

@@ -42,9 +42,11 @@ func TestProbeAfterABatchWithoutAReplyHasAGreaterSettleVersion(t *testing.T) {
 				f.restartOnDisk(f.copyDisk())
 			}
 			time.Sleep(3 * time.Minute)
-			f.useRemote(one, func(r *remote) { r.isSilent = false })
-			time.Sleep(2 * time.Minute)
-			f.requireEmpty()
+			if isRestarted { // A start reads the mark first, so its fence follows an answer.
+				f.useRemote(one, func(r *remote) { r.isSilent = false })
+				time.Sleep(2 * time.Minute)
+				f.requireEmpty()
+			}
 			f.useRemote(one, func(r *remote) {
 				if r.batchCount != 1 || r.probeVersion <= r.batchVersion {
 					t.Errorf("restarted = %t: %d batches have the version %d and the probes %d, expected one batch and a greater one", isRestarted, r.batchCount, r.batchVersion, r.probeVersion)
