@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"example.org/vostok/client/types"
+	"example.org/vostok/internal/api"
 	"example.org/vostok/internal/format/cert/certtest"
 	"example.org/vostok/internal/testutil"
 )
@@ -59,4 +62,36 @@ func TestHeldUpdateIsEncryptedAgainWhenItsSubkeyIsReplaced(t *testing.T) {
 	syncDevices(alice)
 	relays.WaitUntilSettled()
 	require.Len(t, relays.FetchMail(login), 1, "a revocation after the delivery has repeated the update")
+}
+
+// A device that stops between the skip and the next upload would leave the contact without an update.
+func TestSiblingSkipsNoContactForARevocationThatPrecedesTheMove(t *testing.T) {
+	testutil.SkipIfShort(t)
+	relays, alice, _ := startChat(t, 3)
+	login := relays.CreateAccount(1)
+	entity, _ := certtest.NewPlainKey(t, login.Address)
+	require.NoError(t, entity.Subkeys[0].Revoke(packet.KeyCompromised, "", nil))
+	require.NoError(t, entity.AddEncryptionSubkey(&packet.Config{Algorithm: packet.PubKeyAlgoEdDSA, Curve: packet.Curve25519}))
+	alice.importEntity(entity, login.Address)
+	sibling := alice.linkSibling()
+	syncDevices(sibling, alice)
+	_, err := alice.Move(t.Context(), relays.Domain(2), types.MoveOptions{})
+	require.NoError(t, err)
+
+	var listCount, uploadCount atomic.Int32
+	options := sibling.buildOptions()
+	options.WrapHTTPTransport = func(next http.RoundTripper) http.RoundTripper {
+		return transportFunc(func(request *http.Request) (*http.Response, error) {
+			if request.URL.Path == api.PathUploads && request.Method == http.MethodPut {
+				uploadCount.Add(1)
+			} else if request.URL.Path == api.PathUploads {
+				listCount.Add(1)
+			}
+			return next.RoundTrip(request)
+		})
+	}
+	observed := (&testDevice{t: t, relays: relays, directory: sibling.directory}).adoptClient(Open(sibling.directory, options))
+	syncDevices(observed, observed)
+	require.Positive(t, listCount.Load())
+	require.Zero(t, uploadCount.Load())
 }

@@ -21,7 +21,10 @@ const revocationsStateName = "release_revocations"
 type appliedRevocations struct {
 	Version uint32 `json:"version"`
 	// Counts has the result of cert.CountRevocations, unless that is 0.
-	Counts  map[cert.Fingerprint]int `json:"counts"`
+	Counts map[cert.Fingerprint]int `json:"counts"`
+	// Risen has those of Counts that have risen since this device first reconciled Version. Only they are skipped,
+	// because a device that stops between the two uploads leaves the contact without an update.
+	Risen   map[cert.Fingerprint]int `json:"risen,omitempty"`
 	Holders []address.Address        `json:"holders"`
 }
 
@@ -42,7 +45,16 @@ func (p *reconciliation) loadRevocations() (applied appliedRevocations, isNew bo
 	if applied.Version == p.evidence.Version && maps.Equal(applied.Counts, counts) {
 		return applied, false, err
 	}
-	return appliedRevocations{Version: p.evidence.Version, Counts: counts}, true, err
+	if applied.Version != p.evidence.Version {
+		if applied = (appliedRevocations{}); p.evidence.CheckedAt.IsZero() {
+			applied.Counts = counts
+		}
+	}
+	risen := maps.Clone(counts)
+	maps.DeleteFunc(risen, func(contact cert.Fingerprint, count int) bool {
+		return count <= applied.Counts[contact] && applied.Risen[contact] == 0
+	})
+	return appliedRevocations{Version: p.evidence.Version, Counts: counts, Risen: risen}, true, err
 }
 
 // withdrawRevokedKeys precedes uploadPending. applied is from loadRevocations. failure says why a holder may still have a revoked key.
@@ -55,7 +67,7 @@ func (p *reconciliation) withdrawRevokedKeys(ctx context.Context, applied applie
 		if slices.Contains(applied.Holders, answer.Mailbox.Address) {
 			return nil
 		}
-		return index.ListHeld(answer, p.evidence.Version, applied.Counts)
+		return index.ListHeld(answer, p.evidence.Version, applied.Risen)
 	}
 	var outdated []cert.Fingerprint
 	for _, answer := range p.answers {
