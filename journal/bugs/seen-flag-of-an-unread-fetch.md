@@ -8,4 +8,4 @@
 The latter adds no delivery ID: a client may send it without having read the response, and the sender must then still repeat the message.
 A closing relay still confirms a sender's retry on the flag alone: otherwise a client that reads and then just disconnects would cause a bounce.
 
-**Test.** `TestSeenFlagOfAFetchCountsOnlyAfterTheNextCommand`. **Cost.** One more commit after a fetch without `PEEK`, which neither Vostok nor Delta Chat uses.
+**Tests.** `TestSeenFlagOfAFetchCountsOnlyAfterTheNextCommand`, `TestClosingRelayConfirmsARetryOnTheSeenFlagOfAFetch`. **Cost.** One more commit after a fetch without `PEEK`, which neither Vostok nor Delta Chat uses.
