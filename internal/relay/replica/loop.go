@@ -520,7 +520,8 @@ func (l *loop) publishState() {
 		report.Role = RoleLeader
 	case l.isCatchingUp():
 		report.Role = RoleCatchingUp
-	case !l.hasVote():
+	case !l.hasVote() || len(l.log.applied.GetConfState().GetVotersOutgoing()) > 0:
+		// The promotion takes two entries. Until the second, every majority needs the first node.
 		report.Role = RoleLearner
 	}
 	l.node.publishState(report)
