@@ -13,4 +13,4 @@ the two uploads, the skip looks like a block to holders and siblings.
 **Cost.** If a sibling learns of the move and of the revocation in one sync, the held packet stays until the mover learns of that too.
 
 **Remaining.** After a revocation during the hold, a device that stops between its two uploads still delays that contact's update until it runs again. The packet that it has withdrawn
-was for the revoked subkey. Closing this needs a holder that replaces a key packet in one request.
+was for the revoked subkey. Closing this needs a holder that replaces a key packet in one request (`TestKnownIssueInterruptedReplacementOfAKeyPacketDelaysTheUpdate`).
