@@ -51,3 +51,36 @@ contacts frank bob carol dave
 	}
 	knownissue.ExpectFailure(t, len(violations) == 0, "%q", violations)
 }
+
+// Bob's key selects his record relays. With about three keys in ten they include r1 and not r2, so only r1 takes his locator.
+func TestKnownIssueRollbackLosesTheOnlyLocator(t *testing.T) {
+	const text = `
+settings seed=%d
+relay r0
+relay r1
+relay r2
+relay r3
+relay r4
+relay r5
+user alice r0 offline
+user bob r0 offline
+contacts alice bob
+10m     destroy r0
+11m     backup r1
+12m     kill r3 for=5m
+12m     kill r4 for=5m
+12m     kill r5 for=5m
+13m     move bob r2 stay=0s
+14m     rollback r1
+20m     move alice r2 stay=2h
+3h      sync bob
+`
+	var violations []string
+	for seed := 1; seed <= 60 && len(violations) == 0; seed++ {
+		violations = Run(t, must(schedule.Parse(fmt.Sprintf(text, seed))), Options{}).Violations
+	}
+	if len(violations) > 0 && runner.GetPromise(violations[0]) != "reach" {
+		t.Errorf("the violations are %q, expected one of reach", violations)
+	}
+	knownissue.ExpectFailure(t, len(violations) == 0, "%q", violations)
+}
